@@ -6,7 +6,10 @@ pause of 2 s, the host dropped it in 5 to 10% of runs, and the reference broke.
 **Cause.** Nothing can follow a first message until its response arrives, so the host saw the deadline before the update. A test then showed the
 same after a partition: behind a running call, an overdue call was dropped before the next frame of its packet was read.
 
-**Fix.** The host lets no call expire until the handshake is confirmed, or while it reads the call's packet. An expired call still does not start.
+**Fix.** The host drops a call of a first message only after an update, which its caller sends at the deadline at the latest. It drops no call
+while it reads that call's packet. An expired call still does not start.
+
+**Failed attempt.** Waiting only for the handshake's confirmation. A size probe confirmed it, and the update followed on a connection: 22 of 400 were still lost.
 
 **What remains.** An update that is lost or delayed beyond the deadline of a call that has arrived still breaks the reference. Nothing is skipped.
 

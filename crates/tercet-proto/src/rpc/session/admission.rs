@@ -139,5 +139,6 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
         estimated_start: estimate_local_time(&context.link, made_at),
         has_fixed_deadline: is_overdue || !flags.contains(CallFlags::COUNTS_PROGRESS),
         is_expired: false,
+        awaits_first_update: !context.link.is_confirmed(),
     }
 }

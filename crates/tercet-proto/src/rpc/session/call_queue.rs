@@ -106,6 +106,8 @@ pub(in crate::rpc) struct QueuedCall {
     pub has_fixed_deadline: bool,
     /// The caller has said that the call has timed out.
     pub is_expired: bool,
+    /// It has arrived in a first message, and no update has followed.
+    pub awaits_first_update: bool,
 }
 
 impl QueuedCall {

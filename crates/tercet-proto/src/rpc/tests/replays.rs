@@ -240,18 +240,21 @@ fn expire_no_call_of_a_first_message_before_its_caller_can_have_detached_it() {
         let reference = network.obtain_reference(CALLER, HOST);
         let certificate = network.issue_certificate(reference);
         let gift = network.endpoints[CALLEE].redeem(certificate);
-        let call = OutgoingCall { timeout: Some(Duration::from_millis(500)), ..OutgoingCall::default() };
+        let call = OutgoingCall { timeout: Some(Duration::from_millis(900)), ..OutgoingCall::default() };
         let (id, _) = network.endpoints[CALLEE].reference(gift).start_call(call).unwrap();
         let first_message = take_first_message(&mut network.endpoints[CALLEE]);
-        is_detached.then(|| network.endpoints[CALLEE].call(id).detach());
         network.isolated = Some(CALLEE);
-        network.run_for(Duration::from_millis(100));
         // The host reads the first message, and is paused before it starts the call.
         network.endpoints[HOST].handle_datagram(create_address(CALLEE), &mut first_message.clone());
         network.endpoints[HOST].run_handshakes();
+        network.clock_lags[CALLEE] = Duration::from_secs(1);
         network.set_time(network.now + Duration::from_secs(1));
         network.poll_endpoint(HOST);
         network.isolated = None;
+        // The update need not be in the packet that confirms the session.
+        network.run_until(|network| network.endpoints[CALLEE].reference(gift).poll_ready().is_ready());
+        network.run_for(Duration::from_millis(150));
+        is_detached.then(|| network.endpoints[CALLEE].call(id).detach());
         network.run_for(Duration::from_secs(3));
         assert_eq!(network.requests[HOST].len(), usize::from(is_detached));
         assert_eq!(network.endpoints[HOST].queued_call_count(), 0);

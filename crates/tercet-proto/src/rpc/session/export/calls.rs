@@ -48,6 +48,7 @@ impl Export {
             self.check_unsent_call(context, timeout);
         } else if let Some(queued) = self.queue.find_queued(position) {
             queued.call.apply_update(update);
+            queued.awaits_first_update = false;
             queued.call.park_streams(context, true);
             match update {
                 CallUpdate::Expire => queued.is_expired = true,

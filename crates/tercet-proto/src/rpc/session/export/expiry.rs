@@ -6,16 +6,13 @@ use std::time::Duration;
 use super::{CallName, Context, Export, ImportFrame, IncomingCall, Position};
 use crate::ReferenceError::CallDropped;
 use crate::rpc::frame::{CallFlags, CallUpdate};
+use crate::rpc::session::call_queue::QueuedCall;
 use crate::{RejectReason, Time};
 
 /// The search for expired calls visits every queued call, so a long queue is searched less often.
 const SCAN_INTERVAL_PER_CALL: Duration = Duration::from_micros(5);
-const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-/// Whether the caller could send nothing but its first message so far. It may have detached the calls in that long ago.
-fn awaits_second_message(context: &Context) -> bool {
-    !context.link.is_confirmed() && !context.peer.is_ended()
-}
+/// A call that awaits its first update is checked this often for a gift that waits for it, and for its holder's release.
+const UPDATE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 fn compute_scan_interval(call_count: usize) -> Duration {
     SCAN_INTERVAL_PER_CALL.saturating_mul(call_count.try_into().unwrap_or(u32::MAX))
@@ -52,10 +49,10 @@ impl Export {
         let caller_time = Some(queued.caller_time).filter(|_| queued.has_fixed_deadline && !context.peer.is_ended());
         let caller_deadline = caller_time.map_or(Time::MAX, |time| time + queued.call.timeout);
         if deadline <= now || caller_deadline <= context.link.latest_peer_time() {
-            if !awaits_second_message(context) {
+            if !self.awaits_update(queued) {
                 return Poll::Ready(true);
             }
-            (self.awaits_caller_time, self.scan_at) = (true, now + CONFIRMATION_POLL_INTERVAL);
+            (self.awaits_caller_time, self.scan_at) = (true, now + UPDATE_POLL_INTERVAL);
             return Poll::Pending;
         }
         // A retransmitted first message has its original clock reading, so only its certificates limit its age.
@@ -69,6 +66,12 @@ impl Export {
         (self.awaits_caller_time, self.scan_at) = (true, deadline.min(now + delay));
         context.link.probe();
         Poll::Pending
+    }
+
+    /// Whether the call must not be dropped before its caller's `Expire`. Nothing can follow a first message until the
+    /// handshake has ended, so the caller may have detached it long ago.
+    fn awaits_update(&self, queued: &QueuedCall) -> bool {
+        queued.awaits_first_update && self.release.is_none()
     }
 
     /// Returns when a queued call times out unless its streams, or those ahead of them, make progress.
@@ -122,7 +125,7 @@ impl Export {
                     Some(check_at) => check_at,
                     None => return self.fail_from(context, position, CallDropped),
                 },
-                false if awaits_second_message(context) => queued.deadline().max(now + CONFIRMATION_POLL_INTERVAL),
+                false if self.awaits_update(queued) => queued.deadline().max(now + UPDATE_POLL_INTERVAL),
                 false => queued.deadline(),
             };
             match deadline <= now {
