@@ -9,7 +9,8 @@
   count for a stream whose reader waits for bytes, so a quiet or dead source still times out.
 - **Rejected:** Reading a little at each report, which buffers without a bound for a reader that is slow enough. Counting the progress
   of any outgoing stream of the node, which would end the timeouts of a busy one.
-- **Remains:** Nothing relates two tasks that pass the data through a channel of their own. Two relays that feed each other, and
-  are both blocked, keep each other open.
+- **Failed:** Passing the progress on as new. A caller that stopped reading the echo of its own upload made two relays that wait for
+  each other, and they renewed each other's timeouts for ever. The progress now keeps its time, less 200 ms at each relay.
+- **Remains:** Nothing relates two tasks that pass the data through a channel of their own.
 - **Test:** `tests/api/relays.rs`; `crates/tercet-python/tests/test_relays.py`. `slow_reader_keeps_the_stream_behind_a_channel` is
   expected to fail.

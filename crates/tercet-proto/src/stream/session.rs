@@ -81,11 +81,14 @@ impl<T: 'static> Streams<T> {
         }
     }
 
-    pub fn record_relay_progress(&mut self, context: &mut StreamContext, id: StreamId) {
-        if let Some((channels, key @ Recv(_))) = self.find(context, id)
+    pub fn record_relay_progress(&mut self, context: &mut StreamContext, id: StreamId, age: Duration) {
+        let time = context.link.now().saturating_sub(age);
+        if let Some((channels, key @ Recv(channel))) = self.find(context, id)
             && !context.table.is_waiting(id)
+            && channels.progress.find_restart_time(key) < Some(time)
         {
-            channels.progress.record_consumption(key, context.link.now());
+            channels.progress.record_progress(key, time);
+            context.send_frame(StreamFrame::Progress { channel, time });
         }
     }
 

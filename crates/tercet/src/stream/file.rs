@@ -9,7 +9,7 @@ use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -217,7 +217,7 @@ fn write_to_pipe(
         };
         if has_progress && reported_at.elapsed() >= REPORT_INTERVAL {
             reported_at = Instant::now();
-            upstreams.iter().for_each(|upstream| _ = upstream.record_progress());
+            upstreams.iter().for_each(|upstream| _ = upstream.record_progress(Duration::ZERO));
         }
     }
     Ok(())

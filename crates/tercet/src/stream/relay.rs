@@ -38,10 +38,10 @@ impl PartialEq for Upstream {
 }
 
 impl Upstream {
-    /// Restarts the timeout, unless the stream's reader waits for bytes. Returns false if the stream is closed.
-    pub(super) fn record_progress(&self) -> bool {
+    /// Restarts the timeout as of `age` ago, unless the stream's reader waits for bytes. Returns false if the stream is closed.
+    pub(super) fn record_progress(&self, age: Duration) -> bool {
         let Some(receiver) = self.0.upgrade() else { return false };
-        receiver.node.shared().update(|state| state.endpoint.stream(receiver.id).record_relay_progress());
+        receiver.node.shared().update(|state| state.endpoint.stream(receiver.id).record_relay_progress(age));
         true
     }
 
@@ -131,9 +131,11 @@ impl Relay {
                 }
                 state.endpoint.stream(id).find_timeout_start()
             });
-            if progress_at > self.progress_at {
+            if let Some(time) = progress_at.filter(|_| progress_at > self.progress_at) {
                 self.progress_at = progress_at;
-                upstreams.retain(|_, upstream| upstream.record_progress());
+                // Progress gets older at each relay, so relays that feed each other cannot renew it without end.
+                let age = shared.runtime.now() - time + REPORT_INTERVAL;
+                upstreams.retain(|_, upstream| upstream.record_progress(age));
             }
         }
     }

@@ -72,6 +72,10 @@ trait JobList {
         }
     }
 
+    async fn echo_bytes(&self, data: ByteStream) -> ByteStream {
+        ByteStream::from_stream(data)
+    }
+
     /// Merges the jobs with a stream that has none.
     async fn merge_jobs(&self, upstream: JobListRef, quiet: MessageStream<String>) -> MessageStream<String> {
         let messages = stream::select_all([upstream.list_jobs().await.unwrap(), quiet]);
@@ -166,6 +170,19 @@ async fn quiet_source_behind_a_relay_times_out_while_the_reader_makes_progress()
         () = sender.closed() => {}
     }
     assert_eq!(start.elapsed().as_secs(), 30);
+}
+
+/// The caller stops reading the echo, so each end is a relay that waits for the other.
+#[tokio::test(start_paused = true)]
+async fn relays_that_block_each_other_time_out() {
+    let (_, relay, _) = start_servers().await;
+    let (mut writer, data) = ByteStream::pipe();
+    let mut echo = relay.echo_bytes(data).await.unwrap();
+    writer.write_all(b"first").await.unwrap();
+    echo.chunk().await.unwrap();
+    let mut source = tokio::io::repeat(0);
+    let copy = tokio::time::timeout(Duration::from_secs(35), tokio::io::copy(&mut source, &mut writer));
+    copy.await.expect("the relays keep each other open").unwrap_err();
 }
 
 /// The reader takes less than a page of the pipe in each timeout, and then whole pages, but less than its capacity.

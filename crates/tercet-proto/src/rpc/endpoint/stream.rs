@@ -1,6 +1,7 @@
 //! The driver's operations on a stream.
 
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -53,9 +54,10 @@ impl StreamHandle<'_> {
         self.partition.update_stream(self.id, |streams, context| streams.record_progress(context, self.id));
     }
 
-    /// Records progress of a stream to which the application relays this one. It does not count if the reader waits for bytes.
-    pub fn record_relay_progress(&mut self) {
-        self.partition.update_stream(self.id, |streams, context| streams.record_relay_progress(context, self.id));
+    /// Records that a stream to which the application relays this one made progress `age` ago. It does not count if the
+    /// reader waits for bytes.
+    pub fn record_relay_progress(&mut self, age: Duration) {
+        self.partition.update_stream(self.id, |streams, context| streams.record_relay_progress(context, self.id, age));
     }
 
     /// Records that the source has made progress without producing bytes. Both ends count it as a wait in a queue.
