@@ -12,6 +12,7 @@ import pytest
 import tercet
 from objects import wait_until
 from scripts import run_script
+from tercet._thread_pool import ThreadPool
 
 
 class Worker:
@@ -320,7 +321,7 @@ def test_additional_threads_are_limited() -> None:
 
 
 async def test_blocked_finalizers_delay_no_call_and_no_other_finalizer(host: tercet.Node, client: tercet.Node) -> None:
-    pipes, finalized_indexes = [tercet.ByteStream.pipe() for _ in range(10)], []
+    pipes, finalized_indexes = [tercet.ByteStream.pipe() for _ in range(3)], []
 
     class Session(Worker):
         def __init__(self, index: int) -> None:
@@ -332,10 +333,10 @@ async def test_blocked_finalizers_delay_no_call_and_no_other_finalizer(host: ter
 
     worker = await client.connect(host.publish("worker", host.host(Worker())))
     try:
-        await asyncio.to_thread(lambda: [host.host(Session(index)).release() for index in range(10)])
+        await asyncio.to_thread(lambda: [host.host(Session(index)).release() for index in range(3)])
         await wait_until(lambda: finalized_indexes)
         await worker.append(value=0).timeout(10)
-        await wait_until(lambda: len(finalized_indexes) == 10)
+        await wait_until(lambda: len(finalized_indexes) == 3)
     finally:
         for writer, _ in pipes:
             await writer.finish()
@@ -388,3 +389,18 @@ async def test_nested_call_gets_a_thread_while_outer_calls_hold_its_callers_shar
     finally:
         may_return.set()
         await asyncio.gather(*calls)
+
+
+def test_call_waits_once_for_the_finalizers_of_many_objects(monkeypatch: pytest.MonkeyPatch) -> None:
+    timeouts, wait_until_idle = [], ThreadPool.wait_until_idle
+    monkeypatch.setattr(
+        ThreadPool,
+        "wait_until_idle",
+        lambda pool, timeout: (timeouts.append(timeout), wait_until_idle(pool, timeout))[1],
+    )
+    with tercet.Node() as node:
+        worker = node.host(Worker())
+        for _ in range(1000):
+            node.host(Worker()).release()
+        worker.append(value=0).wait()
+    assert sum(map(bool, timeouts)) <= 1

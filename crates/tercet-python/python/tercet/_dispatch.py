@@ -14,15 +14,13 @@ from typing import Any, cast
 
 from tercet._errors import ForkedProcessError
 from tercet._event_loop import get_driver
+from tercet._finalizers import FinalizerQueue
 from tercet._handlers import HostedObject, run_builtin_method
 from tercet._native import NativeNode, Reference, Request, RequestQueue
 from tercet._thread_pool import ThreadPool
 
 _MAX_BUILTIN_THREAD_COUNT = 8
-_MAX_FINALIZER_THREAD_COUNT = 8
 _MAX_SPARE_TASK_COUNT = 32
-# How long later calls wait for the finalizer of a released object.
-_FINALIZER_TIMEOUT_SECONDS = 0.02
 
 
 class Dispatcher:
@@ -34,7 +32,7 @@ class Dispatcher:
         self._executor = executor
         # An operator must reach a host whose handler threads are all busy.
         self._builtin_executor = ThreadPool(_MAX_BUILTIN_THREAD_COUNT)
-        self._finalizer_executor = ThreadPool(_MAX_FINALIZER_THREAD_COUNT, replaces_stalled_threads=True)
+        self._finalizers = FinalizerQueue()
         self._objects: dict[int | None, HostedObject] = {}
         self._object_keys = itertools.count()
         self._loop_dispatchers: dict[asyncio.AbstractEventLoop, _LoopDispatcher] = {}
@@ -61,27 +59,21 @@ class Dispatcher:
             pass
         self._queue.close()
         self._builtin_executor.shutdown(wait=False)
-        self._finalizer_executor.shutdown(wait=False)
+        self._finalizers.executor.shutdown(wait=False)
         for object_key, hosted in self._objects.copy().items():
             if not (hosted.loop and hosted.loop.is_running()):
                 self._objects.pop(object_key, None)
 
     def _handle_events(self, events: list[object]) -> bool:
         """Returns False once the node has stopped."""
+        # A released object has no request left.
+        if released := [self._objects.pop(event, None) for event in events if isinstance(event, int)]:
+            self._finalizers.take_objects(released)
         for event in events:
-            if isinstance(event, int):
-                self._drop_object(event)
-            elif isinstance(event, Request):
+            if isinstance(event, Request):
+                self._finalizers.wait_for_finalizers()
                 self._submit_request(event)
         return bool(events)
-
-    def _drop_object(self, object_key: int) -> None:
-        """A `__del__` may block, so it runs in another thread. A quick one still precedes later calls."""
-        owner, is_idle = [self._objects.pop(object_key, None)], self._finalizer_executor.wait_until_idle(0)
-        with suppress(RuntimeError):  # This thread then drops the object.
-            self._finalizer_executor.submit(str(object_key), owner.clear, lambda: False)
-            if is_idle:
-                self._finalizer_executor.wait_until_idle(_FINALIZER_TIMEOUT_SECONDS)
 
     def _submit_request(self, request: Request) -> None:
         hosted = self._objects.get(request.object_key)
