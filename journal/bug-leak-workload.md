@@ -21,6 +21,12 @@ was rejected in [replayed-first-messages](replayed-first-messages.md).
 
 **Test.** `keep_no_ticket_for_a_peer_that_never_answers_the_response`.
 
-**Still open.** In a second run at that size the live blocks were level, but the ratio was 1.17 (1.06 in the first; both on a busy
-machine). What grows is the free memory that glibc keeps after each new peak of a shard's load, to 10 MB of 26 MiB. The workload
-has not been run at its full size since.
+**Results.** In a second run at that size the live blocks were level, but the ratio was 1.17 (1.06 in the first; both on a busy
+machine). What grew was the free memory that glibc keeps after each new peak of a shard's load, to 10 MB of 26 MiB.
+
+| Run | `memory_growth_ratio` | `reclaim_s` | Failures of healthy workers |
+|---|---|---|---|
+| Unchanged, seed 90211, 19 cores, at 7b5b6ea | 1.01 | 99.5: [a second bug](bug-reclaim-after-restart.md) | None |
+| One hour at a quarter of the size, seed 41, 6 cores, at fade5b4 | 1.09 | 90.0 | None in 20 million calls and 443,000 handoffs |
+
+In that hour a shard's mean anonymous memory was 22 MiB after 10 minutes, 28 after 30, and between 29.6 and 30.0 in the last 20.
