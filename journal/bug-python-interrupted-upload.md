@@ -7,7 +7,7 @@
   raised `KeyboardInterrupt`.
 - **Fix:** A stream of a pipe puts a function that counts SIGINT in front of Python's C handler, and fails at its end if the count has
   changed. Before that check its thread blocks and unblocks the signal, which delivers one that is still pending. A `MessageStream`
-  of a file object that cannot seek does the same.
+  of a pipe's file object does the same.
 - **Rejected:** Delaying the end until the main thread has checked for signals, which that thread may never do. A fixed delay, which
   fails under load. `signal-hook`, which registers once, whereas `asyncio.run` replaces the handler. A handler in Python, which
   runs too late and turns off that of `asyncio.run`.

@@ -49,6 +49,11 @@ pub fn run_python_code<T>(py: Python<'_>, function: impl FnOnce() -> T) -> T {
     function()
 }
 
+/// Whether other threads can no longer run Python code.
+pub fn is_exiting() -> bool {
+    EXITING_THREAD.get().is_some()
+}
+
 fn park_forever() {
     loop {
         thread::park();

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use tercet::__private::{BuiltinExecutor, BuiltinJob};
 use tercet::{DynamicObject, InterfaceDescription, MethodDescription, ParameterDescription, RequestError, Value};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::error::Error;
@@ -36,6 +36,7 @@ struct EventChannel {
     result_memory: Arc<ResultMemory>,
     sender: mpsc::UnboundedSender<Event>,
     receiver: Arc<Mutex<mpsc::UnboundedReceiver<Event>>>,
+    shutdown_guard: Mutex<Option<watch::Receiver<()>>>,
 }
 
 #[derive(IntoPyObject)]
@@ -55,7 +56,15 @@ impl RequestQueue {
         let (sender, receiver) = mpsc::unbounded_channel();
         let (result_memory, receiver) = (node.result_memory.clone(), Arc::new(receiver.into()));
         let (node, node_stopped) = (node.inner.get()?.clone(), node.stopped.get()?.clone());
-        Ok(Self(ProcessLocal::new(EventChannel { node, node_stopped, result_memory, sender, receiver })))
+        let shutdown_guard = Mutex::default();
+        Ok(Self(ProcessLocal::new(EventChannel {
+            node,
+            node_stopped,
+            result_memory,
+            sender,
+            receiver,
+            shutdown_guard,
+        })))
     }
 
     /// The object's `async def` methods and its release go to `loop_queue`.
@@ -84,6 +93,12 @@ impl RequestQueue {
         Ok(())
     }
 
+    /// Makes the shutdown of `node` wait for `close`.
+    fn delay_shutdown(&self, node: &NativeNode) -> Result<(), Error> {
+        *self.0.get()?.shutdown_guard.lock() = Some(node.shutdown_guards.get()?.subscribe());
+        Ok(())
+    }
+
     /// Waits for a batch of events. It is empty once the node has stopped.
     fn receive_events(&self) -> Result<Operation, Error> {
         let (receiver, node_stopped) = (self.0.get()?.receiver.clone(), self.0.get()?.node_stopped.clone());
@@ -109,6 +124,7 @@ impl RequestQueue {
         let Ok(channel) = self.0.get() else { return Vec::new() };
         let mut receiver = channel.receiver.lock();
         receiver.close();
+        channel.shutdown_guard.lock().take();
         let events = std::iter::from_fn(|| receiver.try_recv().ok());
         events.filter_map(|event| if let Event::Released(key) = event { Some(key) } else { None }).collect()
     }

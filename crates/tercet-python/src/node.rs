@@ -4,17 +4,18 @@ use std::collections::HashSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use tercet::{Address, Config, ConfigError, Node, NodeId, StartError, Uri};
 use tercet_proto::redact_secrets;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::error::{Error, to_value_error};
-use crate::exit::{collect_elements, extract_path};
+use crate::exit::{collect_elements, extract_path, is_exiting};
 use crate::fork::ProcessLocal;
 use crate::operation::{NONE, Operation};
 use crate::received_value::ReceivedValue;
@@ -34,6 +35,8 @@ pub struct NativeNode {
     pub inner: ProcessLocal<Node>,
     pub result_memory: Arc<ResultMemory>,
     pub stopped: ProcessLocal<CancellationToken>,
+    /// Its receivers are dropped once the hosted objects are.
+    pub shutdown_guards: ProcessLocal<watch::Sender<()>>,
     /// The peer filter runs on Rust threads, so it consults a set instead of a Python function.
     allowed_peers: Option<Arc<RwLock<HashSet<NodeId>>>>,
 }
@@ -80,6 +83,7 @@ impl NativeNode {
             result_memory: Arc::new(ResultMemory::new(node.config())),
             inner: ProcessLocal::new(node),
             stopped: ProcessLocal::new(CancellationToken::new()),
+            shutdown_guards: ProcessLocal::new(watch::Sender::new(())),
             allowed_peers,
         })
     }
@@ -144,6 +148,7 @@ impl NativeNode {
             return Ok(Operation::completed());
         }
         let (node, stopped) = (self.inner.get()?.clone(), self.stopped.get()?.clone());
+        let (guards, started_at) = (self.shutdown_guards.get()?.clone(), Instant::now());
         Ok(Operation::spawn(async move {
             // A shutdown that has already started has a timeout of its own.
             if tokio::time::timeout(timeout.unwrap_or(Duration::MAX), node.shutdown()).await.is_err() {
@@ -151,6 +156,11 @@ impl NativeNode {
                 node.shutdown().await;
             }
             stopped.cancel();
+            if !is_exiting() {
+                let remaining_duration = timeout.map(|timeout| timeout.saturating_sub(started_at.elapsed()));
+                let finalizer_timeout = remaining_duration.unwrap_or(node.config().shutdown_timeout);
+                _ = tokio::time::timeout(finalizer_timeout, guards.closed()).await;
+            }
             Ok(NONE)
         })?)
     }

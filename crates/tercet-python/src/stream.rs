@@ -248,9 +248,9 @@ impl ByteWriter {
             pin!(writer.write_chunk(chunk.clone())).poll(context)
         })?;
         Ok(Operation::new(async move {
+            yield_if_due().await;
             write.await?;
             is_busy.store(false, Ordering::Relaxed);
-            yield_if_due().await;
             Ok(NONE)
         }))
     }

@@ -1,7 +1,10 @@
 """Ctrl-C also ends the producer of a pipe, whose end must then not pass for that of the data."""
 
+import io
+
 import pytest
 
+import tercet
 from scripts import run_script
 
 STREAMS = {
@@ -51,3 +54,10 @@ def test_stream_of_a_pipe_keeps_the_action_of_sigint(action: str, expected: tupl
         print(stream.read_all().wait())
     """)
     assert (process.returncode, process.stdout) == expected
+
+
+def test_file_object_without_a_descriptor_is_a_source() -> None:
+    class Lines(io.BytesIO):
+        seekable = fileno = None  # Both raise `AttributeError` in a member of a streamed `tarfile`.
+
+    assert list(tercet.MessageStream(Lines(b"a\nb"))) == [b"a\n", b"b"]

@@ -251,13 +251,17 @@ async def test_stream_is_the_source_of_one_relay(receive: ReceiveStream) -> None
 
 
 async def test_generator_that_is_closed_before_its_first_message_does_not_look_complete() -> None:
-    async with contextlib.aclosing(generate_messages(range(1000))) as async_generator:
-        streams = [tercet.MessageStream(async_generator)]
-    generator = (index for index in range(1000))
-    generator.close()
-    for stream in [*streams, tercet.MessageStream(generator)]:
-        with pytest.raises(tercet.StreamError, match="interrupted"):
-            await anext(stream, None)
+    async with contextlib.aclosing(generate_messages(range(1000))) as generator:
+        stream = tercet.MessageStream(generator)
+    with pytest.raises(tercet.StreamError, match="interrupted"):
+        await anext(stream, None)
+
+
+async def test_exhausted_generator_is_an_empty_source() -> None:
+    generator, async_generator = (index for index in range(0)), generate_messages([])
+    assert (next(generator, None), await anext(async_generator, None)) == (None, None)
+    for source in (generator, async_generator):
+        assert [message async for message in tercet.MessageStream(source)] == []
 
 
 @pytest.mark.parametrize("read_count", [0, 1])

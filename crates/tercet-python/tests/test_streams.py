@@ -150,3 +150,17 @@ async def test_slow_source_that_never_waits_lets_other_tasks_run() -> None:
             yield other_task.done()
 
     assert any([is_done async for is_done in tercet.MessageStream(generate_messages())])
+
+
+async def test_write_that_raises_a_timeout_has_written_nothing() -> None:
+    writer, stream = tercet.ByteStream.pipe()
+    write = writer.write(b"data")
+    time.sleep(0.01)  # The write has to yield.
+    with pytest.raises(TimeoutError):
+        async with asyncio.timeout(0):
+            await write
+    with pytest.raises(ValueError, match="not awaited"):
+        writer.write(b"data")
+    await write
+    await writer.finish()
+    assert await stream.read_all() == b"data"

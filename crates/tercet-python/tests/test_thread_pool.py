@@ -404,3 +404,20 @@ def test_call_waits_once_for_the_finalizers_of_many_objects(monkeypatch: pytest.
             node.host(Worker()).release()
         worker.append(value=0).wait()
     assert sum(map(bool, timeouts)) <= 1
+
+
+def test_shutdown_waits_for_the_finalizers_of_its_objects() -> None:
+    finalized_indexes = []
+
+    class Session(Worker):
+        def __init__(self, index: int) -> None:
+            self.index = index
+
+        def __del__(self) -> None:
+            time.sleep(0.1)
+            finalized_indexes.append(self.index)
+
+    with tercet.Node() as node:
+        references = [node.host(Session(index)) for index in range(4)]
+        del references[:2]
+    assert sorted(finalized_indexes) == [0, 1, 2, 3]

@@ -29,6 +29,7 @@ class Dispatcher:
     def __init__(self, node: NativeNode, executor: ThreadPool) -> None:
         self._queue = RequestQueue(node)
         self._queue.receive_builtin_calls()
+        self._queue.delay_shutdown(node)
         self._executor = executor
         # An operator must reach a host whose handler threads are all busy.
         self._builtin_executor = ThreadPool(_MAX_BUILTIN_THREAD_COUNT)
@@ -57,9 +58,12 @@ class Dispatcher:
     def _serve_events(self) -> None:
         while self._handle_events(self._queue.receive_events().wait()):
             pass
-        self._queue.close()
         self._builtin_executor.shutdown(wait=False)
-        self._finalizers.executor.shutdown(wait=False)
+        self._drop_remaining_objects()
+        self._finalizers.executor.shutdown(wait=True)
+        self._queue.close()  # `Node.shutdown` waits for this.
+
+    def _drop_remaining_objects(self) -> None:
         for object_key, hosted in self._objects.copy().items():
             if not (hosted.loop and hosted.loop.is_running()):
                 self._objects.pop(object_key, None)

@@ -4,6 +4,8 @@ import asyncio
 import inspect
 import io
 import logging
+import os
+import stat
 import threading
 import weakref
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
@@ -45,7 +47,10 @@ class MessageStream(MessageReader, Generic[T]):
     def __init__(self, source: AsyncIterable[T] | Iterable[T]) -> None:
         writer, frames = MessageWriter.pipe()
         self._set_frames(frames)
-        if isinstance(source, AsyncIterable):
+        if _has_ended(source):
+            _claim_source(source)
+            writer.finish()
+        elif isinstance(source, AsyncIterable):
             get_driver()  # Without an event loop, `source` stays unused.
             _SourceTask(_claim_source(aiter(source)), writer)
         else:
@@ -76,14 +81,27 @@ def _end_stream(writer: MessageWriter, error: Exception) -> None:
     writer.abort(format_exception(error))
 
 
+def _has_ended(source: object) -> bool:
+    """Whether `source` is a generator that is exhausted or closed. Python cannot tell which."""
+    return (inspect.isgenerator(source) and source.gi_frame is None) or (
+        inspect.isasyncgen(source) and source.ag_frame is None
+    )
+
+
+def _is_pipe(source: object) -> bool:
+    try:
+        return isinstance(source, io.IOBase) and not stat.S_ISREG(os.fstat(source.fileno()).st_mode)
+    except Exception:  # It has no descriptor.
+        return False
+
+
 class _BlockingSource:
     """Sends the messages of an iterator from a thread, and closes the iterator once."""
 
     def __init__(self, source: Iterator[object], writer: MessageWriter) -> None:
         self._source, self._writer = source, writer
         self._close_permit = threading.Lock()
-        is_pipe = isinstance(source, io.IOBase) and not source.seekable()
-        self._interrupt_watch = InterruptWatch() if is_pipe else None
+        self._interrupt_watch = InterruptWatch() if _is_pipe(source) else None
 
     def start_threads(self) -> None:
         sender = threading.Thread(target=self._send_messages, name="tercet-source", daemon=True)
@@ -139,7 +157,7 @@ class _SourceTask:
 async def _send_async(source: AsyncIterator[object], writer: MessageWriter) -> None:
     try:
         # Other code, such as `shutdown_asyncgens`, can close a source at any suspension. That would look like its end.
-        while not (inspect.isasyncgen(source) and source.ag_frame is None):
+        while not _has_ended(source):
             try:
                 message = await anext(source)
             except StopAsyncIteration:
