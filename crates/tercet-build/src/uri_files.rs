@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -43,11 +44,10 @@ pub fn watch_list<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<(Replic
             // The set has applied the previous item by now.
             lease_sender.send_replace(lease);
             tokio::time::sleep(RELOAD_INTERVAL).await;
-            let lease = Lease::start(SHARD_JOIN_DELAY);
+            let new_lease = Lease::start(SHARD_JOIN_DELAY);
             let reload = tokio::task::spawn_blocking(move || {
-                if let Err(error) = reload_uris(&paths, &mut uris) {
-                    tracing::warn!("cannot update the members: {error:#}");
-                }
+                let is_complete = reload_uris(&paths, &mut uris).inspect_err(warn_of_error).unwrap_or(false);
+                let lease = if is_complete { new_lease } else { lease };
                 (uris.values().cloned().collect(), (paths, uris, lease, lease_sender))
             });
             reload.await.ok()
@@ -57,8 +57,10 @@ pub fn watch_list<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<(Replic
 }
 
 /// Updates `uris`, the last URI that each file in `paths` held. One unreadable file does not affect the others.
-fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<()> {
-    let (mut files, mut result) = (BTreeSet::from_iter(expand_directories(paths)?), Ok(()));
+///
+/// Returns false if a new file, which other nodes may have loaded, is unreadable.
+fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<bool> {
+    let (mut files, mut is_complete) = (BTreeSet::from_iter(expand_directories(paths)?), true);
     // A directory that has disappeared is taken for a file. Its members stay.
     let directories = BTreeSet::from_iter(uris.keys().filter_map(|file| file.parent()).map(Path::to_owned));
     files.retain(|file| directories.contains(file) || !matches!(file.try_exists(), Ok(false)));
@@ -67,10 +69,20 @@ fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<()> {
     for file in files {
         match load_uri(&file) {
             Ok(uri) => _ = uris.insert(file, uri),
-            Err(error) => result = Err(error),
+            Err(error) => {
+                let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
+                is_complete &=
+                    uris.contains_key(&file) || matches!(kind, Some(ErrorKind::InvalidData | ErrorKind::IsADirectory));
+                warn_of_error(&error);
+            }
         }
     }
-    result.and(check_conflicts(uris))
+    _ = check_conflicts(uris).inspect_err(warn_of_error);
+    Ok(is_complete)
+}
+
+fn warn_of_error(error: &anyhow::Error) {
+    tracing::warn!("cannot update the members: {error:#}");
 }
 
 /// A set uses only one URI of a node, so one of two different ones is a mistake.

@@ -329,3 +329,28 @@ fn create_fifo(path: &Path) -> fs::File {
     rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
     fs::File::options().read(true).write(true).open(path).unwrap()
 }
+
+#[tokio::test]
+async fn client_reports_no_miss_while_it_cannot_read_its_list() {
+    let (Fixture { cluster, directory, .. }, node) =
+        (&Fixture::start_shards(2).await, Node::builder().start().await.unwrap());
+    let ([uri_directory, moved_directory], uri_files) =
+        (["uris", "moved"].map(|name| directory.path().join(name)), list_uri_files(&cluster.shards));
+    fs::create_dir(&uri_directory).unwrap();
+    fs::copy(&uri_files[0], uri_directory.join("first.uri")).unwrap();
+    let client =
+        Client::watch_lists(&node, vec![uri_directory.clone()], list_uri_files(&cluster.schedulers)).await.unwrap();
+    fs::rename(&uri_directory, &moved_directory).unwrap();
+    fs::copy(&uri_files[1], moved_directory.join("second.uri")).unwrap();
+    // No client can load these, so they must not delay a miss.
+    fs::write(moved_directory.join("invalid.uri"), "not a URI").unwrap();
+    fs::create_dir(moved_directory.join("directory.uri")).unwrap();
+    upload_input(&connect_to_shards(cluster, 1..2).await, "input", "content").await;
+
+    let digests = [hash_text("content"), hash_text("absent")];
+    let (blobs, ()) = tokio::join!(client.find_blobs(&digests), async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        fs::rename(moved_directory, uri_directory).unwrap();
+    });
+    assert_eq!(Vec::from_iter(blobs.unwrap().into_keys()), digests[..1]);
+}

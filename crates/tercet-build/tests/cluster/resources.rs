@@ -97,6 +97,9 @@ async fn command_that_hides_a_lack_of_descriptors_reports_a_lack_of_resources() 
 async fn command_that_hides_a_lack_of_memory_runs_on_a_worker_without_a_limit() {
     let Fixture { client, directory, .. } = &Fixture::start().await;
     limit_node(&directory.path().join("worker-0"), Resource::As, 16 << 30);
+    let probe = create_job("ulimit -v", Vec::new(), &[]);
+    // The scheduler may not have reached the other worker yet.
+    while client.execute_job(&probe).await.unwrap().result.stdout.digest != hash_text("unlimited\n") {}
     // The job reaches each worker while the other has the load of its neighbors.
     let job = create_job("sleep 1; [ $(ulimit -v) = unlimited ] || exit 0; printf correct", Vec::new(), &[]);
     for execution in join_all([0; 4].map(|_| client.execute_job(&job))).await {
@@ -215,9 +218,20 @@ async fn result_that_a_scheduler_has_discarded_does_not_return_after_its_death()
     assert_eq!(execution.unwrap().result.stdout.digest, hash_text("done"));
 }
 
+/// Runs `job` once on each worker. A scheduler of all workers would choose one twice while it does not reach the other.
+async fn execute_on_each_worker(cluster: &Cluster, job: &Job) {
+    let node = Node::bind("127.0.0.1:0").await.unwrap();
+    let calls = (0..).zip(list_uri_files(&cluster.workers)).map(|(job_id, uri_file)| {
+        let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
+        let scheduler = LeastLoadScheduler::new(shards, watch_members(&node, vec![uri_file]).unwrap());
+        SchedulerRef::new(&node, scheduler).execute(u64::MAX - job_id, job.clone()).timeout(job.timeout)
+    });
+    try_join_all(calls).await.unwrap().into_iter().for_each(|execution| _ = execution.unwrap());
+}
+
 #[tokio::test]
 async fn job_that_is_interrupted_three_times_runs_alone() {
-    let (Fixture { client, directory, .. }, neighbor) = (&Fixture::start().await, BlockedJob::new());
+    let (Fixture { client, cluster, directory }, neighbor) = (&Fixture::start().await, BlockedJob::new());
     let log = directory.path().join("starts");
     let count_starts = || std::fs::read(&log).unwrap_or_default().len();
     let job = create_job(&format!("echo >> {log:?}; [ $(wc -l < {log:?}) = 4 ] || rm ../stdout"), Vec::new(), &[]);
@@ -225,14 +239,12 @@ async fn job_that_is_interrupted_three_times_runs_alone() {
         wait_until(|| neighbor.list_starts().len() == 2).await;
         client.execute_job(&job).await.unwrap()
     };
-    let (first, second, ..) =
-        tokio::join!(client.execute_job(&neighbor.job), client.execute_job(&neighbor.job), run_job, async {
-            wait_until(|| count_starts() >= 3).await;
-            tokio::time::sleep(std::time::Duration::from_secs(8)).await;
-            assert_eq!(count_starts(), 3);
-            neighbor.unblock();
-        });
-    assert!(first.is_ok() && second.is_ok());
+    tokio::join!(execute_on_each_worker(cluster, &neighbor.job), run_job, async {
+        wait_until(|| count_starts() >= 3).await;
+        tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+        assert_eq!(count_starts(), 3);
+        neighbor.unblock();
+    });
 }
 
 /// Some containers and distributions forbid them.
@@ -309,7 +321,7 @@ async fn job_waits_for_the_space_of_its_neighbors_only_if_it_then_fits() {
     if !has_user_namespaces() {
         return eprintln!("skipped: this user cannot create a user namespace");
     }
-    let Fixture { client, cluster, .. } =
+    let Fixture { cluster, .. } =
         &Fixture::start_commands(1, tempfile::tempdir().unwrap(), |role| wrap_worker(role, SCRIPT)).await;
     let (mut neighbor, job) = (BlockedJob::new(), create_job("true", Vec::new(), &[]));
     neighbor.job.arguments[2].insert_str(0, "head -c 45M /dev/zero > temporary; ");
@@ -323,6 +335,6 @@ async fn job_waits_for_the_space_of_its_neighbors_only_if_it_then_fits() {
             result
         })
     };
-    let (_, (fitting, oversized)) = tokio::join!(join_all([0; 2].map(|_| client.execute_job(&neighbor.job))), run_jobs);
+    let (_, (fitting, oversized)) = tokio::join!(execute_on_each_worker(cluster, &neighbor.job), run_jobs);
     assert!(fitting.is_ok() && matches!(oversized, Err(BuildError::InsufficientSpace(_))), "{fitting:?} {oversized:?}");
 }
