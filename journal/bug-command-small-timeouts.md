@@ -10,10 +10,14 @@ certificate that had expired, with status 0. (4) `ping` exited with 3 if an inte
 uploads. (3) Certificates were issued beside the downloads, and printed after them. (4) Only `NotGranted` counted as a
 reply.
 
-**Fix.** (1) A first call with more than 16 KiB is awaited. (2) The second call's timeout is extended while those
-uploads last; waiting for them first would hang a method that starts to read them. (3) Certificates are issued after all
-transfers. (4) A refusal is a reply.
+**Fix.** (1) A first call with more than 16 KiB is awaited. (3) Certificates are issued after all transfers. Doing the same
+for object IDs failed a complete download whose host shut down meanwhile, so those are still read at once. (4) A refusal
+is a reply.
+
+**Open: (2).** Extending the second call's timeout while the uploads last was tried and undone. An explicit timeout is not
+restarted by a large result, which then failed, and the call's streams kept the extended value. Waiting for the uploads
+first would hang a method that starts to read them.
 
 **Tests.** `start_the_timeout_of_the_second_call_after_the_large_arguments_of_the_first`,
-`..._after_the_upload_of_the_first`, `issue_a_certificate_after_the_transfers_of_its_call` and
-`reach_a_host_that_requires_a_key_and_metadata`.
+`issue_a_certificate_after_the_transfers_of_its_call`, `print_a_reference_that_breaks_during_the_transfers_of_its_call` and
+`reach_a_host_that_requires_a_key_and_metadata`. `keep_a_second_call_that_waits_for_the_upload_of_the_first` is expected to fail.

@@ -58,22 +58,22 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
     let prepare = async {
         let destinations = open_destinations(&options.output).await?;
         let arguments = build_arguments(options.arguments.as_ref(), &client.node, &mut transfers).await?;
-        let first_uploads = transfers.watch_uploads();
+        let has_uploads = transfers.has_uploads();
         let next_arguments = build_arguments(options.then.get(1), &client.node, &mut transfers).await?;
         let target = client.connect().await?;
         if !options.unchecked {
             check_argument_names(&target, &options.method, &arguments).await?;
         }
-        Ok((destinations, target, arguments, next_arguments, first_uploads))
+        Ok((destinations, target, arguments, next_arguments, has_uploads))
     };
-    let (destinations, target, arguments, next_arguments, first_uploads) =
+    let (destinations, target, arguments, next_arguments, has_uploads) =
         interrupts.run_step(prepare, Failure::NotExecuted).await?;
 
     let call = async {
         match options.then.first() {
             Some(next_method) => {
                 let (first, second) = ((options.method.as_str(), arguments), (next_method.as_str(), next_arguments));
-                call_in_sequence(&target, first, second, client, options.unchecked, first_uploads).await
+                call_in_sequence(&target, first, second, client, options.unchecked, has_uploads).await
             }
             None => Ok(target.call_dynamic(&options.method, arguments).cancel_on_drop().await?),
         }

@@ -35,7 +35,7 @@ pub struct ClientOptions {
 pub struct Client {
     pub node: Node,
     /// Any other timeout is the node's `call_timeout`, since only that restarts with the progress of a large payload.
-    pub has_no_timeout: bool,
+    has_no_timeout: bool,
     metadata: Vec<(String, String)>,
     /// Only `top` has more than one.
     pub targets: Vec<Target>,

@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use data_encoding::BASE64;
-use futures_util::future::try_join_all;
-use tercet::{NodeId, Reference, Remote, Value};
+use futures_util::future::{try_join, try_join_all};
+use tercet::{NodeId, Remote, Value};
 
 use crate::destination::Destination;
 use crate::json;
@@ -34,7 +34,7 @@ pub async fn export_result(
     if destinations.is_empty() && attachments.iter().any(|value| is_message_stream(value)) {
         destinations.push(Destination::open(STANDARD_STREAM.as_ref()).await?);
     }
-    let (references, streams): (Vec<_>, Vec<_>) =
+    let (mut references, streams): (Vec<_>, Vec<_>) =
         attachments.into_iter().partition(|value| matches!(value, Value::Reference(_)));
     ensure!(streams.len() <= destinations.len(), "pass --output FILE for each stream in the result");
     let uses_standard_output = destinations.iter().any(|destination| destination.is_standard_output);
@@ -44,15 +44,12 @@ pub async fn export_result(
         .into_iter()
         .zip(&mut destinations)
         .map(|(value, destination)| export_stream(value, destination, &transfers));
-    let has_final_error = try_join_all(downloads).await?.contains(&true);
+    // An object ID stays true although its reference may break during the transfers.
+    let ids = references.extract_if(.., |_| recipient.is_none()).map(|value| export_reference(value, None));
+    let has_final_error = try_join(try_join_all(downloads), try_join_all(ids)).await?.0.contains(&true);
     let uploads = transfers.wait_for_uploads().await;
     // A certificate expires, so it is issued last.
-    let exports = references.into_iter().map(async |value| {
-        let Value::Reference(reference) = &*value else { unreachable!("`references` has only references") };
-        *value = tag_value(json::REFERENCE, export_reference(reference, recipient).await?);
-        anyhow::Ok(())
-    });
-    try_join_all(exports).await?;
+    try_join_all(references.into_iter().map(|value| export_reference(value, recipient))).await?;
     match destinations.next() {
         Some(unused) if !is_application_error(result) => bail!("it has no stream for --output {}", unused.name),
         _ => Ok(Delivery { uses_standard_output, has_final_error, uploads }),
@@ -93,12 +90,15 @@ pub fn is_application_error(result: &Value) -> bool {
     matches!(result, Value::Map(entries) if entries.len() == 1) && result.get("Err").is_some()
 }
 
-async fn export_reference(reference: &Reference, recipient: Option<NodeId>) -> Result<String> {
+async fn export_reference(value: &mut Value, recipient: Option<NodeId>) -> Result<()> {
+    let Value::Reference(reference) = &*value else { unreachable!("`value` is a reference") };
     reference.ready().await?;
-    Ok(match recipient {
+    let text = match recipient {
         Some(recipient) => reference.issue_certificate(recipient).await?.to_string(),
         None => reference.object_id().context("the reference has no object ID")?.to_string(),
-    })
+    };
+    *value = tag_value(json::REFERENCE, text);
+    Ok(())
 }
 
 /// Tags data in place, and appends references and streams to `attachments`.

@@ -1,11 +1,9 @@
 //! The two calls of `tercet call --then`.
 
 use std::pin::pin;
-use std::time::Instant;
 
 use anyhow::{Context, Result};
-use futures_util::future::OptionFuture;
-use tercet::{Call, CallError, Reference, Value};
+use tercet::{Reference, Value};
 
 use crate::arguments::check_argument_names;
 use crate::client::Client;
@@ -14,7 +12,6 @@ use crate::result::is_application_error;
 
 /// Larger arguments can become a large payload, whose progress extends only the timeout of its own call.
 const MAX_PIPELINED_BYTES: usize = 16 * 1024;
-const EXTENSIONS_PER_TIMEOUT: u32 = 3;
 
 /// Returns the result of the `second` call, or that of the `first` if it is an `Err`.
 pub async fn call_in_sequence(
@@ -23,17 +20,16 @@ pub async fn call_in_sequence(
     second: (&str, Value),
     client: &Client,
     is_unchecked: bool,
-    first_uploads: Option<impl Future<Output = ()>>,
+    has_uploads: bool,
 ) -> Result<Value> {
-    let is_pipelined = first_uploads.is_none() && estimate_bytes(&first.1) <= MAX_PIPELINED_BYTES;
+    let is_pipelined = !has_uploads && estimate_bytes(&first.1) <= MAX_PIPELINED_BYTES;
     let (first_call, reference) = target.call_dynamic_pipelined(first.0, first.1);
     let (mut first_call, reference) = (first_call.cancel_on_drop(), client.apply_call_options(&reference));
     let mut second_call = pin!(async {
         if !is_unchecked {
             check_argument_names(&reference, second.0, &second.1).await?;
         }
-        let call = reference.call_dynamic(second.0, second.1).cancel_on_drop();
-        anyhow::Ok(wait_beside_uploads(call, client, first_uploads.filter(|_| !client.has_no_timeout)).await?)
+        anyhow::Ok(reference.call_dynamic(second.0, second.1).cancel_on_drop().await?)
     });
     let (first_result, second_result) = tokio::select! {
         biased;
@@ -46,25 +42,6 @@ pub async fn call_in_sequence(
     let second_result = if let Some(result) = second_result { result } else { second_call.await };
     // The first method has run, which the statuses of the second call's own errors would hide.
     second_result.context("--then").context(Failure::IncompleteResult)
-}
-
-/// Extends the timeout of `call` while `uploads` last, since its method may wait for them. They have their own timeout.
-async fn wait_beside_uploads(
-    mut call: Call<Value>,
-    client: &Client,
-    uploads: Option<impl Future<Output = ()>>,
-) -> Result<Value, CallError> {
-    let (start, timeout, mut uploads) =
-        (Instant::now(), client.node.config().call_timeout, pin!(OptionFuture::from(uploads)));
-    let interval = timeout / EXTENSIONS_PER_TIMEOUT;
-    loop {
-        tokio::select! {
-            biased;
-            _ = &mut uploads => return call.await,
-            result = &mut call => return result,
-            () = tokio::time::sleep(interval) => call = call.timeout((start.elapsed() + interval).saturating_add(timeout)),
-        }
-    }
 }
 
 fn estimate_bytes(value: &Value) -> usize {

@@ -6,8 +6,8 @@ use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures_util::future::{Shared, join_all};
-use futures_util::{FutureExt, TryStreamExt};
+use futures_util::TryStreamExt;
+use futures_util::future::join_all;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use tercet::{ByteStream, StreamError};
 use tokio::sync::oneshot;
@@ -22,7 +22,7 @@ pub struct Transfers {
     /// Drawn only if standard error is a terminal.
     progress_bars: MultiProgress,
     /// The path of each upload, and how its stream ends.
-    uploads: Vec<(String, Shared<oneshot::Receiver<StreamError>>)>,
+    uploads: Vec<(String, oneshot::Receiver<StreamError>)>,
     /// The first failed read of an upload, or invalid line of a `$messages` file.
     input_error: Arc<OnceLock<String>>,
 }
@@ -43,10 +43,8 @@ impl Transfers {
         Ok(self.add_upload(path, frames))
     }
 
-    /// Returns a future for the end of the uploads that have been opened so far, if there are any.
-    pub fn watch_uploads(&self) -> Option<impl Future<Output = ()> + use<>> {
-        let ends: Vec<_> = self.uploads.iter().map(|(_, end)| end.clone()).collect();
-        (!ends.is_empty()).then(|| join_all(ends).map(drop))
+    pub fn has_uploads(&self) -> bool {
+        !self.uploads.is_empty()
     }
 
     /// Waits until the host has stopped reading each upload, since a method can return before that. Returns the first
@@ -85,7 +83,7 @@ impl Transfers {
         let (input_error, context) = (self.input_error.clone(), format!("cannot upload {path:?}"));
         let record_error = move |error: &io::Error| _ = input_error.set(format!("{context}: {error}"));
         let (stream, end) = ByteStream::from_stream(source.inspect_err(record_error)).observe_end();
-        self.uploads.push((path, end.shared()));
+        self.uploads.push((path, end));
         stream
     }
 

@@ -11,7 +11,7 @@ use std::{fs, thread};
 use futures_util::{StreamExt, stream};
 use serde_json::Value as Json;
 use tempfile::TempDir;
-use tercet::{ByteStream, Context, Node, NodeKey, Value};
+use tercet::{ByteStream, Context, Node, NodeKey, Remote, Value};
 use tokio::runtime::Runtime;
 
 /// Exercises each kind of argument and outcome.
@@ -25,6 +25,8 @@ pub trait Service {
     /// Returns at once. The fork's `wait_for_total` can wait for the bytes of `data`.
     async fn fork_and_count(&self, data: ByteStream) -> ServiceRef;
     async fn wait_for_total(&self, total: u64) -> u64;
+    /// Like `fork_and_count`, but revokes the fork after 2 s, and then adds 1.
+    async fn lend_fork(&self, data: ByteStream) -> ServiceRef;
     async fn echo(&self, value: Value) -> Value;
     async fn echo_stream(&self, data: ByteStream) -> ByteStream;
     async fn count_in_background(&self, data: ByteStream);
@@ -69,6 +71,16 @@ impl Service for Server {
         let fork = Self { node: self.node.clone(), total: Arc::default() };
         fork.count_in_background(data).await;
         ServiceRef::new(&self.node, fork)
+    }
+
+    async fn lend_fork(&self, data: ByteStream) -> ServiceRef {
+        let ((fork, revoker), total) = (self.fork_and_count(data).await.revocable(), self.total.clone());
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            revoker.revoke().await.unwrap();
+            total.fetch_add(1, Ordering::SeqCst);
+        });
+        fork
     }
 
     async fn wait_for_total(&self, total: u64) -> u64 {

@@ -77,13 +77,12 @@ fn exit_with_5_if_an_upload_fails_after_its_call() {
     fixture.call_service(&["drop_stream", FILE_ARGUMENT]).expect_json();
 }
 
-/// Runs `method` with an upload of 40 bytes that takes 4 s.
-fn call_with_slow_upload(fixture: &Fixture, method: &str, options: &[&str]) -> Output {
+/// Runs `method` with an upload of ten bytes a second, and a timeout of 3 s.
+fn call_with_slow_upload(fixture: &Fixture, method: &str, byte_count: u64, options: &[&str]) -> Output {
     let command = ["call", "@service.uri", method, r#"{"data": {"$file": "-"}}"#, "--timeout", "3s"];
     let mut child = fixture.spawn_command(&[&command[..], options].concat());
     let mut input = child.stdin.take().unwrap();
-    for _ in 0..40 {
-        _ = input.write_all(b"x");
+    for _ in (0..byte_count).take_while(|_| input.write_all(b"x").is_ok()) {
         thread::sleep(Duration::from_millis(100));
     }
     drop(input);
@@ -93,13 +92,30 @@ fn call_with_slow_upload(fixture: &Fixture, method: &str, options: &[&str]) -> O
 #[test]
 fn start_the_timeout_of_the_second_call_after_the_upload_of_the_first() {
     let fixture = Fixture::start();
-    let output = call_with_slow_upload(&fixture, "fork_with_length", &["--then", "add", r#"{"amount": 2}"#]);
+    let output = call_with_slow_upload(&fixture, "fork_with_length", 40, &["--then", "add", r#"{"amount": 2}"#]);
     assert_eq!(output.expect_json(), 42);
-    let output = call_with_slow_upload(&fixture, "fork_and_count", &["--then", "wait_for_total", r#"{"total": 40}"#]);
-    assert_eq!(output.expect_json(), 40);
     fixture.write_file("input.txt", "x");
     let command = ["fork_and_count", FILE_ARGUMENT, "--timeout", "2s", "--then", "wait_for_total", r#"{"total": 2}"#];
     fixture.call_service(&command).expect_failure(5, "--then");
+}
+
+/// A known issue (`journal/bug-command-small-timeouts.md`).
+#[test]
+#[should_panic(expected = "no progress within the call timeout")]
+fn keep_a_second_call_that_waits_for_the_upload_of_the_first() {
+    let options = ["--then", "wait_for_total", r#"{"total": 100}"#];
+    assert_eq!(call_with_slow_upload(&Fixture::start(), "fork_and_count", 100, &options).expect_json(), 100);
+}
+
+#[test]
+fn print_a_reference_that_breaks_during_the_transfers_of_its_call() {
+    let fixture = Fixture::start();
+    let mut child = fixture.spawn_command(&["call", "@service.uri", "lend_fork", r#"{"data": {"$file": "-"}}"#]);
+    let input = child.stdin.take().unwrap();
+    wait_until(|| fixture.get_total() == 1);
+    drop(input);
+    let output = Output::wait_for(child);
+    assert!(output.expect_json()["$reference"].is_string());
 }
 
 #[test]
@@ -128,7 +144,7 @@ fn issue_a_certificate_after_the_transfers_of_its_call() {
     let node_id = fixture.run_command(&["keygen", "client.key"]).expect_text();
     fixture.write_file("config.toml", r#"certificate_ttl = "3s""#);
     let options = ["--config=config.toml", "--recipient", node_id.trim()];
-    let result = call_with_slow_upload(&fixture, "fork_and_count", &options).expect_json();
+    let result = call_with_slow_upload(&fixture, "fork_and_count", 40, &options).expect_json();
     let command = ["call", result["$reference"].as_str().unwrap(), "add", r#"{"amount": 2}"#, "--key=client.key"];
     assert_eq!(fixture.run_command(&command).expect_json(), 42);
 }
