@@ -17,3 +17,6 @@
   version, a task that is cancelled just after the task that it awaits has ended gets no result; none of the package's code runs then.
 - **Test:** `crates/tercet-python/tests/test_save.py`: `test_timeout_around_wait_for_matches_the_file`,
   and the last case of `test_cancellation_after_the_replacement_returns_to_the_task_that_passed_it_on`.
+- **Open:** On 3.11, a `cancel` that coincides with a timeout around `wait_for` after the replacement is lost. `wait_for` gets one error
+  for both, and the task's earlier count of requests is unknown; assuming zero would cancel the clean-up of cancelled tasks.
+  `test_cancellation_that_coincides_with_a_timeout_around_wait_for_is_repeated` is expected to fail.

@@ -26,6 +26,7 @@ mod runtime;
 mod save;
 mod stall;
 mod stream;
+mod time_slice;
 mod upstream;
 mod value;
 

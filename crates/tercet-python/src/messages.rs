@@ -14,10 +14,11 @@ use tokio::sync::mpsc;
 
 use crate::error::{Error, allocate_instance, create_application_error};
 use crate::fork::{LazyImport, ProcessLocal, Slot};
-use crate::operation::{NONE, Operation, yield_if_due};
+use crate::operation::{NONE, Operation};
 use crate::poll_slot::PollSlot;
 use crate::received_value::ReceivedValue;
 use crate::stream::{ByteStream, CONSUMED};
+use crate::time_slice::yield_if_due;
 use crate::upstream::{find_latest_read, record_read};
 use crate::value::to_value;
 
@@ -66,10 +67,10 @@ impl MessageWriter {
     /// The operation's result is false if the stream is closed.
     fn send(&self, message: &Bound<'_, PyAny>) -> PyResult<Operation> {
         let (sender, upstream) = (self.sender.get()?.clone(), find_latest_read(message.py())?);
-        let message = to_value(message)?;
+        let (turn, message) = (yield_if_due(message.py())?, to_value(message)?);
         Ok(Operation::new(async move {
             let is_open = sender.send((Some(Ok(message)), upstream)).await.is_ok();
-            yield_if_due().await;
+            turn.await;
             Ok(is_open)
         }))
     }
@@ -139,9 +140,9 @@ impl MessageReader {
     /// The operation raises the exception of `create_end` after the last message.
     fn read_message(&self, py: Python<'_>, create_end: fn() -> PyErr) -> PyResult<Operation> {
         record_read(py, self.upstream.get().and_then(Option::as_ref))?;
-        let source = self.source.clone();
+        let (source, turn) = (self.source.clone(), yield_if_due(py)?);
         Ok(Operation::new(async move {
-            yield_if_due().await;
+            turn.await;
             let item = source.clone().poll_value(|source, context| {
                 if let Some(Source::Frames(frames)) = source {
                     *source = Some(Source::Messages(MessageStream::from_frames(frames.take_inner()?)));

@@ -1,6 +1,5 @@
 //! A Rust future that Python can await or block on.
 
-use std::cell::Cell;
 use std::future::Future;
 use std::io;
 use std::sync::Arc;
@@ -26,7 +25,6 @@ use crate::stall::record_wait;
 
 /// Longest delay before a blocked thread handles a signal such as SIGINT.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-const TIME_SLICE: Duration = Duration::from_millis(5);
 
 /// Work that completes later. Await it, pass it to `asyncio.create_task`, or call `wait` to block the thread.
 ///
@@ -178,20 +176,6 @@ impl Awaiter {
 #[pyclass(module = "tercet._native", frozen)]
 pub struct Waiter {
     _future: ProcessLocal<SharedFuture>,
-}
-
-/// Lets other tasks and signal handlers run, unless this thread has done so within `TIME_SLICE`. The node fills and
-/// drains streams from its own thread, so a loop over one may never have to wait.
-pub async fn yield_if_due() {
-    thread_local! {
-        static RESUMED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
-    }
-    if RESUMED_AT.get().is_none_or(|resumed_at| resumed_at.elapsed() >= TIME_SLICE) {
-        // The first poll of an `await` has no waker and is repeated at once.
-        tokio::task::yield_now().await;
-        tokio::task::yield_now().await;
-        RESUMED_AT.set(Some(Instant::now()));
-    }
 }
 
 /// The result of an operation that returns Python's `None`; PyO3 would convert `()` to an empty tuple.

@@ -12,9 +12,10 @@ use tercet::{Grant, ReferenceState, Remote};
 use crate::call::{Call, RemoteMethod};
 use crate::error::{Error, parse_seconds, parse_timeout, to_value_error};
 use crate::fork::{ProcessLocal, Slot};
-use crate::operation::{NONE, Operation, yield_if_due};
+use crate::operation::{NONE, Operation};
 use crate::poll_slot::PollSlot;
 use crate::request::Context;
+use crate::time_slice::yield_if_due;
 
 const STATE_NAMES: [&str; 6] = ["pending", "healthy", "suspect", "draining", "failed", "broken"];
 
@@ -121,7 +122,7 @@ impl Reference {
     }
 
     /// Waits until the reference has capacity for another call, or is broken.
-    fn writable(&self) -> PyResult<Operation> {
+    fn writable(&self, py: Python<'_>) -> PyResult<Operation> {
         // A wait has a position in the reference's queue of waiters, which it must leave when nobody polls it.
         let (inner, wait) = (self.clone_inner()?, PollSlot::<BoxFuture<'static, _>>::new(None));
         let outcome = wait.clone().poll_value(move |wait, context| {
@@ -129,7 +130,7 @@ impl Reference {
             let wait = wait.get_or_insert_with(|| async move { inner.writable().await }.boxed());
             wait.poll_unpin(context).map(|()| Ok(NONE))
         });
-        Ok(Operation::new(yield_if_due().then(|()| outcome)).on_cancellation(move || wait.clear()))
+        Ok(Operation::new(yield_if_due(py)?.then(|()| outcome)).on_cancellation(move || wait.clear()))
     }
 
     /// Asks the object for its name, documentation and methods.

@@ -19,10 +19,11 @@ use crate::error::Error;
 use crate::exit::extract_path;
 use crate::fork::ProcessLocal;
 use crate::interrupt::{InterruptWatch, install_handler};
-use crate::operation::{NONE, Operation, yield_if_due};
+use crate::operation::{NONE, Operation};
 use crate::poll_slot::PollSlot;
 use crate::runtime::{ensure_runtime, spawn_task};
 use crate::save::{ReplacementFlag, Save, save_stream};
+use crate::time_slice::yield_if_due;
 use crate::upstream::{find_latest_read, record_read};
 
 pub const CONSUMED: Error = Error::Usage("the stream was already sent, read, saved or closed");
@@ -77,6 +78,7 @@ impl ByteStream {
 
     fn read_next(&self, py: Python<'_>) -> PyResult<impl Future<Output = Result<Option<Bytes>, Error>> + use<>> {
         record_read(py, self.upstream.as_ref())?;
+        let turn = yield_if_due(py)?;
         self.is_read.store(true, Ordering::Relaxed);
         // A local stream may read a file, which needs the runtime's thread pool.
         let runtime = if self.is_received { None } else { Some(ensure_runtime()?) };
@@ -87,7 +89,7 @@ impl ByteStream {
                 None => Poll::Ready(Err(CONSUMED)),
             }
         });
-        Ok(yield_if_due().then(|()| read))
+        Ok(turn.then(|()| read))
     }
 
     /// Runs `consumer` on the runtime. The returned function, `close` and the drop of the operation each drop it before
@@ -242,13 +244,13 @@ impl ByteWriter {
     /// Writes `data` when the receiver has capacity. Wait for each write before the next.
     fn write(&self, py: Python<'_>, data: &[u8]) -> PyResult<Operation> {
         let (chunk, is_busy) = (Bytes::copy_from_slice(data), self.is_busy.clone());
-        let upstream = find_latest_read(py)?;
+        let (upstream, turn) = (find_latest_read(py)?, yield_if_due(py)?);
         let write = self.start_write(move |writer, context| {
             upstream.as_ref().inspect(|upstream| upstream.record_read(context));
             pin!(writer.write_chunk(chunk.clone())).poll(context)
         })?;
         Ok(Operation::new(async move {
-            yield_if_due().await;
+            turn.await;
             write.await?;
             is_busy.store(false, Ordering::Relaxed);
             Ok(NONE)

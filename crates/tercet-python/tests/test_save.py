@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import sys
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -157,3 +158,25 @@ async def test_cancelled_task_that_cancels_a_save_is_not_cancelled_again(tmp_pat
     await asyncio.sleep(0)
     task.cancel()
     assert await task == 4
+
+
+@pytest.mark.xfail(
+    sys.version_info < (3, 12), strict=True, raises=AssertionError, reason="`wait_for` gets one error for two requests"
+)
+async def test_cancellation_that_coincides_with_a_timeout_around_wait_for_is_repeated(tmp_path: Path) -> None:
+    _, save, replace_file = start_save(tmp_path / "file")
+
+    async def save_and_sleep() -> None:
+        def cancel_twice() -> None:
+            replace_file()
+            timeout.reschedule(0)
+            loop.call_soon(task.cancel)
+
+        async with asyncio.timeout(None) as timeout:
+            loop.call_later(0.01, cancel_twice)
+            await asyncio.wait_for(save, 30)
+        await asyncio.sleep(1)
+
+    loop, task = asyncio.get_running_loop(), asyncio.create_task(save_and_sleep())
+    await asyncio.wait([task])
+    assert task.cancelled()

@@ -154,8 +154,10 @@ async def test_slow_source_that_never_waits_lets_other_tasks_run() -> None:
 
 async def test_write_that_raises_a_timeout_has_written_nothing() -> None:
     writer, stream = tercet.ByteStream.pipe()
-    write = writer.write(b"data")
+    await asyncio.sleep(0)
+    await anext(tercet.ByteStream(b"starts the time slice"))
     time.sleep(0.01)  # The write has to yield.
+    write = writer.write(b"data")
     with pytest.raises(TimeoutError):
         async with asyncio.timeout(0):
             await write
@@ -164,3 +166,10 @@ async def test_write_that_raises_a_timeout_has_written_nothing() -> None:
     await write
     await writer.finish()
     assert await stream.read_all() == b"data"
+
+
+async def test_poll_gets_a_chunk_that_is_ready() -> None:
+    for _ in range(3):
+        await asyncio.sleep(0.01)
+        async with asyncio.timeout(0):
+            assert await anext(tercet.ByteStream(b"data")) == b"data"
