@@ -66,6 +66,9 @@ pub enum BuildError {
     /// The command produced an output of another type than the action declares.
     #[error("{0}")]
     OutputType(String),
+    /// Like [`Self::InsufficientSpace`], but the job fits once the worker's other jobs have ended.
+    #[error("other jobs use the space that the job needs")]
+    SpaceInUse,
 }
 
 impl BuildError {

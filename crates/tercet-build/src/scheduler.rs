@@ -30,6 +30,7 @@ const MAX_INTERRUPTIONS: u32 = 5;
 const MAX_SHARED_INTERRUPTIONS: u32 = 3;
 /// The delay after the first interruption. It then doubles.
 const INTERRUPTION_DELAY: Duration = Duration::from_millis(500);
+const SPACE_WAIT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Assigns jobs to workers.
 #[tercet::interface(concurrent)]
@@ -131,8 +132,10 @@ impl LeastLoadScheduler {
             Err(BuildError::Interrupted { used_bytes, .. }) => {
                 constraints.required_bytes = constraints.required_bytes.max(*used_bytes)
             }
-            // The worker may be the only one that does not reach a shard.
-            Err(BuildError::Call(_) | BuildError::Unavailable(_)) if !constraints.avoided_ids.contains(&worker_id) => {
+            // The worker may be the only one that does not reach a shard, or whose disk is in use.
+            Err(BuildError::Call(_) | BuildError::Unavailable(_) | BuildError::SpaceInUse)
+                if !constraints.avoided_ids.contains(&worker_id) =>
+            {
                 constraints.avoided_ids.push(worker_id)
             }
             _ => {}
@@ -157,6 +160,11 @@ impl Scheduler for LeastLoadScheduler {
                 Err(BuildError::Interrupted { .. }) if interruption_count + 1 < MAX_INTERRUPTIONS => {
                     tokio::time::sleep(INTERRUPTION_DELAY * 2_u32.pow(interruption_count)).await;
                     (interruption_count, backoff) = (interruption_count + 1, Backoff::default())
+                }
+                // This is queueing, not a failure, so it has no limit.
+                Err(BuildError::SpaceInUse) => {
+                    tokio::time::sleep(SPACE_WAIT_INTERVAL).await;
+                    backoff = Backoff::default()
                 }
                 // Another worker can have more space, now or when its jobs have ended.
                 Err(error @ BuildError::InsufficientSpace(_)) => backoff.wait_after_any(error).await?,

@@ -38,7 +38,6 @@ const JOB_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(16);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const SPACE_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
-const SPACE_WAIT_INTERVAL: Duration = Duration::from_secs(1);
 /// Limits the measurement of a job's files, which blocks on a stalled disk.
 const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Limits the search for a shard with space, in which each disk that has just stalled takes 15 s.
@@ -135,7 +134,7 @@ impl CommandWorker {
             let _slots = self.slots.acquire_many(if is_exclusive { self.slot_count } else { 1 }).await;
             self.check_disk().await?;
             if required_bytes > 0 {
-                self.wait_for_space(required_bytes).await?;
+                self.check_required_space(required_bytes).await?;
             }
             tokio::select! {
                 outputs = produce_result => outputs,
@@ -152,18 +151,15 @@ impl CommandWorker {
         }
     }
 
-    /// Waits until `required_bytes` are free. It fails if the end of the other jobs would not free enough.
-    async fn wait_for_space(&self, required_bytes: u64) -> Result<()> {
-        loop {
-            let has_neighbors = Arc::strong_count(&self.directory_token) > 1;
-            if check_reserve(self.directory.clone(), required_bytes).await.is_ok() {
-                return Ok(());
-            }
-            let neighbor_bytes = if has_neighbors { measure_tree(self.directory.clone()).await? } else { 0 };
-            let check = check_reserve(self.directory.clone(), required_bytes.saturating_sub(neighbor_bytes)).await;
-            check.map_err(|error| BuildError::InsufficientSpace(error.to_string()))?;
-            tokio::time::sleep(SPACE_WAIT_INTERVAL).await;
+    /// Fails unless `required_bytes` are free. The error tells whether the end of the other jobs would free enough.
+    async fn check_required_space(&self, required_bytes: u64) -> Result<()> {
+        let has_neighbors = Arc::strong_count(&self.directory_token) > 1;
+        if check_reserve(self.directory.clone(), required_bytes).await.is_ok() {
+            return Ok(());
         }
+        let neighbor_bytes = if has_neighbors { measure_tree(self.directory.clone()).await? } else { 0 };
+        let check = check_reserve(self.directory.clone(), required_bytes.saturating_sub(neighbor_bytes)).await;
+        Err(check.map_or_else(|error| BuildError::InsufficientSpace(error.to_string()), |()| BuildError::SpaceInUse))
     }
 
     /// What a command does on a full or stalled disk is not the job's result, even if its exit code is 0.

@@ -144,11 +144,22 @@ impl Client {
         Ok(())
     }
 
-    /// Returns whether a shard that can hold `key` has already outlasted the retries of a lookup, and is still down.
+    /// Returns whether a shard that can hold `key` has already outlasted the retries of a lookup, and still fails.
     #[cfg(feature = "gateway")]
-    pub(crate) fn has_shard_outage(&self, key: Digest) -> bool {
-        let (members, mut ids) = (&self.shards.members, self.unreachable_shard_ids.lock());
-        ids.retain(|&id| members.get_handle(id).is_some_and(|handle| handle.current().is_none()));
-        !ids.is_empty() && self.inventories.list_holders(key).iter().any(|id| ids.contains(id))
+    pub(crate) async fn has_shard_outage(&self, key: Digest) -> bool {
+        const PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+        let failed_ids = self.unreachable_shard_ids.lock().clone();
+        if failed_ids.is_empty() {
+            return false;
+        }
+        for id in self.inventories.list_holders(key).into_iter().filter(|id| failed_ids.contains(id)) {
+            // A shard whose disk is unmounted or stalled is still healthy.
+            let Ok(shard) = get_member(&self.shards.members, id) else { return true };
+            if !matches!(shard.read_record(key).timeout(PROBE_TIMEOUT).await, Ok(Ok(_))) {
+                return true;
+            }
+            self.unreachable_shard_ids.lock().remove(&id);
+        }
+        false
     }
 }

@@ -57,9 +57,10 @@ impl From<BuildError> for Status {
             BuildError::Missing(_) => Code::NotFound,
             BuildError::Corrupt(_) => Code::DataLoss,
             BuildError::Cancelled => Code::Cancelled,
-            BuildError::Interrupted { .. } | BuildError::InsufficientSpace(_) | BuildError::OutputRefused(_) => {
-                Code::ResourceExhausted
-            }
+            BuildError::Interrupted { .. }
+            | BuildError::InsufficientSpace(_)
+            | BuildError::OutputRefused(_)
+            | BuildError::SpaceInUse => Code::ResourceExhausted,
             BuildError::OutputType(_) => Code::FailedPrecondition,
             BuildError::Call(_) | BuildError::Unavailable(_) | BuildError::Io(_) | BuildError::BufferFull(_) => {
                 Code::Unavailable

@@ -31,7 +31,7 @@ pub async fn respond_to_action(client: Arc<Client>, action: Digest, skip_cache_l
 async fn run_action(client: &Client, action_digest: Digest, skip_cache_lookup: bool) -> Result<api::ExecuteResponse> {
     // The lookup precedes the command, so that a slow execution does not replace the result of a later one.
     let mut lookup = None;
-    if !skip_cache_lookup && !client.has_shard_outage(action_digest) {
+    if !skip_cache_lookup && !client.has_shard_outage(action_digest).await {
         lookup = client.look_up_record(action_digest).await.ok();
         let record = lookup.as_ref().and_then(|lookup| lookup.content.clone());
         if let Ok(result @ Some(_)) = verify_result(client, action_digest, record).await {

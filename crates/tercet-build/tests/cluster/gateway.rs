@@ -371,3 +371,19 @@ async fn action_whose_output_fits_no_shard_fails_after_one_start() {
     });
     assert_eq!((get_code(response), blocked.list_starts().len()), (Code::ResourceExhausted, 1));
 }
+
+#[tokio::test]
+async fn actions_skip_the_cache_while_a_shard_answers_with_errors() {
+    let fixture = Fixture::start_shards(2).await;
+    let gateway = GatewayFixture { channel: start_gateway(&fixture).await, fixture };
+    let (shard_directory, moved_directory) = (gateway.locate_shard(), gateway.fixture.directory.path().join("moved"));
+    fs::rename(&shard_directory, &moved_directory).unwrap();
+    let action = gateway.upload_action(create_shell_command("true"), Default::default()).await;
+    let execute_action = async || read_response(gateway.start_action(action.clone(), false).await).await;
+    assert_eq!(get_code(execute_action().await), Code::Ok);
+    // Another lookup would be repeated for over 30 s.
+    assert_eq!(get_code(tokio::time::timeout(Duration::from_secs(29), execute_action()).await.unwrap()), Code::Ok);
+    fs::rename(moved_directory, shard_directory).unwrap();
+    let wait_for_hit = async { while !execute_action().await.cached_result {} };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_hit).await.unwrap();
+}

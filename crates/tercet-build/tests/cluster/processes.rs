@@ -118,5 +118,6 @@ async fn daemon_ends_when_its_supervisor_and_worker_are_killed() {
     job.arguments[2].insert_str(0, &format!("[ ! -e {pid_path:?} ] || exit 0; "));
     client.execute_job(&job).await.unwrap();
     assert!(pid_path.exists());
-    wait_until(|| !is_running(&pid_path)).await;
+    let wait_for_end = tokio::time::timeout(Duration::from_secs(10), wait_until(|| !is_running(&pid_path)));
+    wait_for_end.await.expect("the daemon ends with its job");
 }

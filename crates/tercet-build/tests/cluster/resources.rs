@@ -327,13 +327,19 @@ async fn job_waits_for_the_space_of_its_neighbors_only_if_it_then_fits() {
     neighbor.job.arguments[2].insert_str(0, "head -c 45M /dev/zero > temporary; ");
     let run_jobs = async {
         wait_until(|| neighbor.list_starts().len() == 2).await;
-        tokio::join!(execute_after_interruption(cluster, &job, 45 << 20), async {
+        // Only one neighbor ends, so the jobs that first reach the other worker must leave it.
+        let fitting_jobs = try_join_all([0; 6].map(|_| execute_after_interruption(cluster, &job, 45 << 20)));
+        let results = tokio::join!(fitting_jobs, async {
             let result = execute_after_interruption(cluster, &job, 90 << 20).await;
-            // By now, the other job would have used up its retries too.
+            // By now, the other jobs would have used up their retries too.
             tokio::time::sleep(std::time::Duration::from_secs(5)).await;
-            neighbor.unblock();
+            let (process, _) = &neighbor.list_starts()[0];
+            let pid = rustix::process::Pid::from_raw(process.file_name().unwrap().to_str().unwrap().parse().unwrap());
+            rustix::process::kill_process(pid.unwrap(), rustix::process::Signal::KILL).unwrap();
             result
-        })
+        });
+        neighbor.unblock();
+        results
     };
     let (_, (fitting, oversized)) = tokio::join!(execute_on_each_worker(cluster, &neighbor.job), run_jobs);
     assert!(fitting.is_ok() && matches!(oversized, Err(BuildError::InsufficientSpace(_))), "{fitting:?} {oversized:?}");
