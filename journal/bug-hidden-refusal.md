@@ -13,7 +13,8 @@ worker with `ulimit -d`, and that result was served to everyone.
 - The worker has a limit on address space, data, file size or CPU time, or overcommit is off. The kernel counts no refusal there, so any command can have had one.
 
 **Cost.** A worker of the last kind caches nothing, and its jobs run twice. They also need a scheduler to finish: a shard would hand the client the first
-attempt ([bug-discarded-attempt.md](bug-discarded-attempt.md)). Refusing all jobs there was rejected: it would stop every build on a
+attempt ([bug-discarded-attempt.md](bug-discarded-attempt.md)). A model that reviewed the fix found that, and
+`job_on_a_worker_with_a_limit_outlives_the_last_scheduler` is expected to fail. Refusing all jobs there was rejected: it would stop every build on a
 cluster with a generous `ulimit -v`.
 
 **Open.** If the second worker shows a sign too, the result is returned, uncached: a sign is no proof, and must not fail a healthy action.

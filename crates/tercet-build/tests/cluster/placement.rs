@@ -218,7 +218,7 @@ async fn shard_that_is_down_fails_searches_for_its_files_but_not_jobs_or_uploads
 }
 
 #[tokio::test]
-async fn shard_that_is_down_can_hold_what_it_could_in_any_list_since() {
+async fn shard_that_is_down_fails_a_miss_only_while_it_is_listed() {
     let Fixture { cluster, .. } = &Fixture::start_shards(8).await;
     let uris = load_shard_uris(cluster);
     let digest = hash_text(&select_texts(&uris, "absent", |rank| rank >= 3).next().unwrap());
@@ -226,10 +226,11 @@ async fn shard_that_is_down_can_hold_what_it_could_in_any_list_since() {
     reader.wait_for_inventories().await;
     // For the reader, a shard that is paused is like one that only other clients can reach.
     cluster.shards[0].send_signal(Signal::STOP).unwrap();
-    reader.replace_list(&uris[..2]).await;
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    reader.replace_list(&uris[1..]).await;
+    assert_eq!(reader.search_blob(digest).await.0, 0);
+    // The shard's last lease ends meanwhile.
+    tokio::time::sleep(Duration::from_secs(3)).await;
     reader.replace_list(&uris).await;
-    tokio::time::sleep(Duration::from_secs(2)).await;
     assert!(reader.client.find_blobs(&[digest]).await.is_err_and(|error| error.is_transient()));
 }
 

@@ -344,3 +344,18 @@ async fn job_waits_for_the_space_of_its_neighbors_only_if_it_then_fits() {
     let (_, (fitting, oversized)) = tokio::join!(execute_on_each_worker(cluster, &neighbor.job), run_jobs);
     assert!(fitting.is_ok() && matches!(oversized, Err(BuildError::InsufficientSpace(_))), "{fitting:?} {oversized:?}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the job has not outlived its scheduler")]
+async fn job_on_a_worker_with_a_limit_outlives_the_last_scheduler() {
+    let (Fixture { client, cluster, directory }, blocked) = (&Fixture::start().await, BlockedJob::new());
+    for name in ["worker-0", "worker-1"] {
+        limit_node(&directory.path().join(name), Resource::Fsize, 1 << 40);
+    }
+    let (execution, ()) = tokio::join!(client.execute_job(&blocked.job), async {
+        blocked.wait_for_start().await;
+        cluster.schedulers[0].send_signal(rustix::process::Signal::KILL).unwrap();
+        blocked.unblock();
+    });
+    assert!(execution.is_ok(), "the job has not outlived its scheduler");
+}
