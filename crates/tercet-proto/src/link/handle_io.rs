@@ -1,5 +1,6 @@
 //! The network side of one session: its handshake's outcome, packets, connections and timeouts.
 
+use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 
@@ -44,6 +45,13 @@ impl LinkHandle<'_> {
             state.is_host_connected = matches!(route, Some((true, ..)));
             route
         });
+        // The other session may have followed the host to a new mapping.
+        if route.is_some()
+            && let Cow::Owned(addresses) =
+                self.transport.shared.mapped_addresses.extend_addresses(host, &initiator.candidates.addresses)
+        {
+            initiator.candidates.addresses = addresses;
+        }
         let (mut context, _) = self.transport.borrow_handshakes();
         let output = change(initiator, &mut context);
         match initiator.advance(&mut context, self.key) {

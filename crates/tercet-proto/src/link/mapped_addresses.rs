@@ -23,7 +23,7 @@ pub(super) struct Route {
     pub has_connection: bool,
     /// The peer has started the session, and so knows where to dial this node.
     pub is_peer_initiator: bool,
-    /// Only a connection that the peer dials can reach it, so nothing shows whether it is alive until then.
+    /// The peer cannot be dialled, so a closed port may be that of a lost mapping, which its next packet or dial replaces.
     pub depends_on_peer_dial: bool,
     pub changed_at: Time,
 }

@@ -146,7 +146,7 @@ impl Link {
                 datagram_address,
                 has_connection: self.connection.is_validated(),
                 is_peer_initiator: !self.is_initiator,
-                depends_on_peer_dial: !self.datagram.is_working() && self.connection.address.is_none(),
+                depends_on_peer_dial: self.connection.address.is_none(),
                 changed_at: transport.now,
             };
             transport.shared.mapped_addresses.insert_route(

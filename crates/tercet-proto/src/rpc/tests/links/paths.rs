@@ -281,3 +281,22 @@ fn wait_for_the_dial_of_an_undialable_host_whose_connection_was_lost() {
     network.run_for(1100);
     assert!(matches!(network.nodes[HOST].errors[..], [SessionError::HandshakeTimeout { .. }]));
 }
+
+#[test]
+fn start_a_session_through_a_nat_mapping_that_changes_during_the_handshake() {
+    for is_rejected in [false, true] {
+        let (mut network, [_, previous_session]) = start_sessions_through_nat(false);
+        let previous_address = network.nodes[CLIENT].address;
+        network.nodes[CLIENT].address.set_port(1);
+        if is_rejected {
+            let gateway = network.add_node(&Config::default(), false);
+            network.nodes[gateway].address = previous_address;
+            network.set_firewall(gateway, Firewall::Reject, Firewall::Reject);
+        }
+        network.connect_at(HOST, CLIENT, &[]);
+        network.run_for(1000);
+        network.call_and_run(2000);
+        assert_eq!(network.nodes[HOST].errors, [], "is_rejected={is_rejected}");
+        assert_ne!(network.nodes[CLIENT].keys[&HOST], previous_session, "is_rejected={is_rejected}");
+    }
+}
