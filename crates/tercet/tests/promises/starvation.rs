@@ -164,7 +164,8 @@ async fn start_service_behind_long_run_queue() -> (StarvedPlatform, ServiceRef) 
 }
 
 /// Uses the system's clock, which the runtime's timers follow, and measures in polls of the other tasks.
-async fn assert_timeout_waits_for_one_pass(precedes_onset: bool) {
+/// With an `early_timeout`, the call precedes those tasks. Returns false if it was due before the node could measure their passes.
+async fn check_timeout_waits_for_one_pass(early_timeout: Option<Duration>) -> bool {
     const TASK_COUNT: usize = 600;
     let service = ServiceRef::new(&Node::builder().start().await.unwrap(), StarvedPlatform::default());
     let (sender, poll_count) = tokio::sync::watch::channel(0);
@@ -174,10 +175,11 @@ async fn assert_timeout_waits_for_one_pass(precedes_onset: bool) {
         let call = tokio::spawn(async move { (call.await.unwrap_err(), *call_poll_count.borrow()).1 });
         (call, tokio::spawn(async move { (timer.await, *timer_poll_count.borrow()).1 }))
     };
-    let early_call = precedes_onset.then(|| start_call(Duration::from_secs(4)));
+    let early_call = early_timeout.map(start_call);
+    let mut tasks = tokio::task::JoinSet::new();
     for index in 0..TASK_COUNT {
         let (sender, service) = (sender.clone(), service.clone());
-        tokio::spawn(std::future::poll_fn(move |context| {
+        tasks.spawn(std::future::poll_fn(move |context| {
             std::thread::sleep(Duration::from_micros(500));
             sender.send_modify(|count| *count += 1);
             if index == 0 {
@@ -193,19 +195,24 @@ async fn assert_timeout_waits_for_one_pass(precedes_onset: bool) {
     let (call, timer) = early_call.unwrap_or_else(|| start_call(Duration::from_secs(1)));
     let timer_poll_count = timer.await.unwrap();
     let excess = call.await.unwrap().saturating_sub(timer_poll_count);
-    // On a very busy machine, an early call can be due before the node has measured two passes.
-    let is_detectable = timer_poll_count >= 6 * TASK_COUNT;
-    assert!(excess <= TASK_COUNT / 4 || !is_detectable, "the call ended {excess} polls later than a plain timer");
+    if timer_poll_count < 6 * TASK_COUNT {
+        return false;
+    }
+    assert!(excess <= TASK_COUNT / 4, "the call ended {excess} polls later than a plain timer");
+    true
 }
 
 #[tokio::test]
 async fn timeout_waits_for_one_pass_over_a_long_run_queue() {
-    assert_timeout_waits_for_one_pass(false).await;
+    assert!(check_timeout_waits_for_one_pass(None).await);
 }
 
 #[tokio::test]
 async fn timeout_of_a_call_from_before_the_starvation_waits_for_one_pass() {
-    assert_timeout_waits_for_one_pass(true).await;
+    let mut timeout = Duration::from_secs(4);
+    while !check_timeout_waits_for_one_pass(Some(timeout)).await {
+        timeout *= 2;
+    }
 }
 
 #[tokio::test(start_paused = true)]
