@@ -15,6 +15,10 @@ streams of the detached calls that were made since its start fail. Failing those
 would lose the upload of a handler that has reported success, for a pause of 5 s. Each handler that waits in this way
 still costs the gift 5 s, like one that only computes.
 
+A model that reviewed the fix found that it also destroyed the detached uploads of other clients' handlers, in silence. The node cannot tell which
+handler has made a call. So a stream now fails only while its `ByteWriter` is blocked, which then gets the error. A handler that feeds such a stream
+through a channel of its own is only cancelled (`keep_a_detached_upload_to_a_silent_giver_unless_a_writer_learns_of_its_failure`).
+
 **Tests.** `end_the_calls_beside_detached_ones_on_the_callbacks_of_a_silent_giver_at_once`,
 `end_a_call_on_the_promise_of_an_unsent_call_to_a_silent_giver` and
 `fail_only_the_detached_uploads_to_a_silent_giver_whose_handler_is_cancelled`.

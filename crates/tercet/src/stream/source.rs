@@ -2,6 +2,8 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
@@ -23,6 +25,8 @@ pub(crate) enum Source {
     },
     File(Box<FileReader>),
     Stream(Pin<Box<dyn Stream<Item = io::Result<Bytes>> + Send>>),
+    /// The flag is set while its writer is blocked.
+    Pipe(Pin<Box<dyn Stream<Item = io::Result<Bytes>> + Send>>, Arc<AtomicBool>),
     /// The sender takes it apart, and reports how the stream has ended.
     Observed(Box<(Source, oneshot::Sender<StreamError>)>),
     /// Keeps a failed source from reporting end-of-file on the next read.
@@ -32,7 +36,7 @@ pub(crate) enum Source {
 impl Source {
     /// Whether its chunks come from the application.
     pub(super) fn has_foreign_chunks(&self) -> bool {
-        matches!(self, Self::Bytes(_) | Self::Stream(_))
+        matches!(self, Self::Bytes(_) | Self::Stream(_) | Self::Pipe(..))
     }
 
     pub(crate) fn expected_length(&self) -> Option<u64> {
@@ -75,7 +79,7 @@ impl Source {
                 allocator.create_chunk(buffer, length)
             }
             Self::File(reader) => ready!(reader.poll_read(context, max_length))?,
-            Self::Stream(stream) => loop {
+            Self::Stream(stream) | Self::Pipe(stream, _) => loop {
                 let budget = ready!(coop::poll_proceed(context));
                 match ready!(stream.as_mut().poll_next(context)).transpose()? {
                     Some(chunk) if chunk.is_empty() => budget.made_progress(),

@@ -75,7 +75,7 @@ pub(super) fn interrupt_handlers(context: &mut Context, table: &mut Exports, sca
         ids.extend(reference.calls.unsent().filter_map(|call| context.tables.calls[call].promise));
         context.tables.expire_calls(id, timeout);
         context.tables.end_capacity_wait(id);
-        // A handler can wait to write to a detached call. Those of handlers whose outcome is known must stay whole.
+        // A handler can wait to write to a detached call.
         if let Some(start) = cancelled_start {
             context.tables.fail_streams_since(id, start, &StreamError::Timeout { timeout });
         }

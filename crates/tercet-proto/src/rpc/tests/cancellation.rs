@@ -1,5 +1,7 @@
 //! Every handler learns when its caller has stopped waiting, and every call ends.
 
+use std::sync::Arc;
+
 use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -446,6 +448,7 @@ fn fail_only_the_detached_uploads_to_a_silent_giver_whose_handler_is_cancelled()
         let (request, host) = (network.take_request(HOST).unwrap(), &mut network.endpoints[HOST]);
         let call = create_stream_call(host);
         let stream = call.message.streams[0];
+        host.stream(stream).watch_writer(Arc::new(true.into()));
         let (id, _) = host.reference(request.message.references[0]).start_call(call).unwrap();
         host.call(id).detach();
         (request, stream)
@@ -535,4 +538,56 @@ fn end_a_call_on_the_promise_of_an_unsent_call_to_a_silent_giver() {
         await_call(promises[1])
     });
     assert!((4 * SECOND..=6 * SECOND).contains(&wait), "{wait:?}");
+}
+
+/// Returns the callback of a running call for which a gift waits, and whose caller has just fallen silent.
+fn obtain_callback_of_silent_giver() -> (Network, ReferenceId) {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let (_, callback) = network.endpoints[CALLER].create_object(Default::default());
+    network.start_call(reference, create_gift_call(callback.into()));
+    let callback = network.take_request(HOST).unwrap().message.references[0];
+    give_and_fall_silent(&mut network, reference);
+    (network, callback)
+}
+
+#[test]
+fn return_the_error_of_a_call_that_a_silent_giver_or_closed_port_has_ended_before_it_is_detached() {
+    for is_port_closed in [false, true] {
+        let (mut network, callback) = obtain_callback_of_silent_giver();
+        (network.reads_errors, network.rejected) = (false, is_port_closed.then_some(CALLER));
+        let (id, _) = network.endpoints[HOST].reference(callback).start_call(OutgoingCall::default()).unwrap();
+        network.run_for(7 * SECOND);
+        match network.endpoints[HOST].call(id).take_refusal() {
+            Some(CallError::OutcomeUnknown(UnknownReason::PortClosed(_))) if is_port_closed => {}
+            Some(CallError::OutcomeUnknown(UnknownReason::SilentGiver { .. })) if !is_port_closed => {}
+            refusal => panic!("is_port_closed={is_port_closed}: {refusal:?}"),
+        }
+    }
+}
+
+/// Detaches an upload to a silent giver's callback, and returns whether its stream fails within 7 s.
+fn is_detached_upload_interrupted(prepare_stream: fn(&mut Endpoint, StreamId)) -> bool {
+    let (mut network, callback) = obtain_callback_of_silent_giver();
+    let call = create_stream_call(&mut network.endpoints[HOST]);
+    let stream = call.message.streams[0];
+    prepare_stream(&mut network.endpoints[HOST], stream);
+    let (id, _) = network.endpoints[HOST].reference(callback).start_call(call).unwrap();
+    network.endpoints[HOST].call(id).detach();
+    network.run_for(7 * SECOND);
+    matches!(network.endpoints[HOST].stream(stream).poll_capacity(), Poll::Ready(Err(_)))
+}
+
+#[test]
+fn keep_a_detached_upload_to_a_silent_giver_unless_a_writer_learns_of_its_failure() {
+    assert!(!is_detached_upload_interrupted(|_, _| {}));
+    assert!(!is_detached_upload_interrupted(|host, id| host.stream(id).watch_writer(Arc::new(false.into()))));
+    assert!(is_detached_upload_interrupted(|host, id| host.stream(id).watch_writer(Arc::new(true.into()))));
+}
+
+/// A known limit (`journal/bug-silent-giver-callback-scans.md`). The node cannot tell this stream from one that nobody feeds.
+#[test]
+#[should_panic(expected = "the handler still feeds its stream")]
+fn end_the_wait_of_a_handler_that_feeds_a_detached_upload_through_its_own_channel() {
+    assert!(is_detached_upload_interrupted(|_, _| {}), "the handler still feeds its stream");
 }

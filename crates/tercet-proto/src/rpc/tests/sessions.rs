@@ -463,3 +463,20 @@ fn continue_the_gift_of_a_resolved_promise_after_its_giver_has_closed_its_sessio
         });
     });
 }
+
+#[test]
+fn await_no_release_of_a_given_promise_that_its_callee_hosts() {
+    let mut network = Network::new(&Config::default());
+    let inbox = network.obtain_reference(CALLER, HOST);
+    let (promise, creation) = network.create_promise();
+    network.start_call(inbox, create_gift_call(promise.into()));
+    network.answer_requests(HOST);
+    network.return_new_object(CALLEE, &creation);
+    network.run_for(Duration::from_secs(1));
+    assert_eq!(network.endpoints[CALLER].statistics().counters.certificates_issued, 1);
+    network.isolated = Some(CALLEE);
+    (0..2).for_each(|_| network.endpoints[CALLER].reference(promise).release());
+    network.endpoints[CALLER].start_shutdown();
+    network.run_for(Duration::from_secs(1));
+    assert!(network.endpoints[CALLER].is_drained());
+}

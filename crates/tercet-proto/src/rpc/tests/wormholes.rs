@@ -58,3 +58,21 @@ fn copy_other_frames_into_only_a_few_certificates_of_a_burst() {
     let byte_count: usize = (0..1000).map(|_| network.issue_certificate(reference).wormhole.len()).sum();
     assert!((10_000..200_000).contains(&byte_count), "the wormholes have {byte_count} bytes");
 }
+
+/// A known limit (`journal/bug-wormhole-before-later-call.md`).
+#[test]
+#[should_panic(expected = "only 8 certificates carry their calls")]
+fn carry_the_calls_between_many_gifts_behind_other_frames() {
+    let mut network = Network::new(&Config::default());
+    let others = [(); 500].map(|()| network.obtain_reference(CALLER, HOST));
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.cut = Some([CALLER, HOST]);
+    others.into_iter().for_each(|other| network.endpoints[CALLER].reference(other).release());
+    network.run_for(Duration::ZERO);
+    let has_wormhole = |_: &_| {
+        network.start_call(reference, OutgoingCall::default());
+        !network.issue_certificate(reference).wormhole.is_empty()
+    };
+    let count = (0..12).filter(has_wormhole).count();
+    assert!(count == 12, "only {count} certificates carry their calls");
+}

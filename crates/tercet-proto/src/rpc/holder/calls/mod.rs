@@ -96,6 +96,14 @@ impl Calls {
         self.entries.get_mut(id).filter(|call| call.is_pending())
     }
 
+    /// Returns the channels and unsent streams that a call can do without. Its arguments must arrive, since it keeps its position.
+    fn list_streams(&self, id: CallId) -> impl Iterator<Item = StreamId> {
+        let is_answered = self[id].delivery == Delivery::Answered;
+        let channels = self.list_channels(id).filter(move |&(_, is_payload)| !is_payload || is_answered);
+        let unsent_streams = self[id].content.iter().flat_map(|content| content.streams.iter().copied());
+        unsent_streams.chain(channels.map(|(stream, _)| stream))
+    }
+
     fn list_channels(&self, id: CallId) -> impl Iterator<Item = (StreamId, bool)> {
         self.channels.range((id, 0)..=(id, u64::MAX)).map(|(_, channel)| (channel.stream, channel.is_payload))
     }
@@ -202,18 +210,8 @@ impl Tables {
     fn abandon_call(&mut self, id: CallId, reason: UnknownReason, stream_error: &StreamError) {
         let Some(call) = self.calls.find_pending(id) else { return };
         call.flags.set(CallFlags::CANCELLED, true);
-        self.fail_call_streams(id, stream_error);
+        self.calls.list_streams(id).for_each(|stream| self.outbox.fail_stream(stream, stream_error.clone()));
         self.report_outcome(id, Err(CallError::OutcomeUnknown(reason)));
-    }
-
-    fn fail_call_streams(&mut self, id: CallId, stream_error: &StreamError) {
-        // Arguments must arrive, since the call keeps its position. A result is of no use any more.
-        let is_answered = self.calls[id].delivery == Delivery::Answered;
-        let channels = self.calls.list_channels(id).filter(|&(_, is_payload)| !is_payload || is_answered);
-        let unsent_streams = self.calls[id].content.iter().flat_map(|content| content.streams.iter().copied());
-        for stream in unsent_streams.chain(channels.map(|(stream, _)| stream)) {
-            self.outbox.fail_stream(stream, stream_error.clone());
-        }
     }
 
     #[inline]

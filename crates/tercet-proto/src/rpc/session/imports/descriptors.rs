@@ -138,7 +138,12 @@ fn recall_calls(context: &mut Context, id: ReferenceId) {
     let mut references = vec![id];
     while let Some(id) = references.pop() {
         context.tables.recall_calls(id, &mut references);
+        let has_certificates = context.tables.references[id].import.certificates.count > 0;
         clear_target(context, id);
+        // The release makes the callee keep the session that refuses those.
+        if has_certificates {
+            context.peer.require_delivery(&context.link);
+        }
     }
 }
 

@@ -279,9 +279,6 @@ fn remove_import(context: &mut Context, number: ReferenceNumber, mut import: Imp
     context.imports.credit.release_all(&mut import);
     issuer::announce_revokers(context);
     context.send(&ExportFrame::Release { reference: number, certificates: import.certificates });
-    if import.certificates.count > 0 && context.now() < context.imports.get_promise_deadline() {
-        context.peer.require_delivery(&context.link);
-    }
 }
 
 /// Leaves reference `id` without a capability or a route, which may be in another session.
