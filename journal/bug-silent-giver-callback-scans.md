@@ -17,7 +17,8 @@ still costs the gift 5 s, like one that only computes.
 
 A model that reviewed the fix found that it also destroyed the detached uploads of other clients' handlers, in silence. The node cannot tell which
 handler has made a call. So a stream now fails only while its `ByteWriter` is blocked, which then gets the error. A handler that feeds such a stream
-through a channel of its own is only cancelled (`keep_a_detached_upload_to_a_silent_giver_unless_a_writer_learns_of_its_failure`).
+through a channel of its own is only cancelled, so `end_the_wait_of_a_handler_that_feeds_a_detached_upload_through_its_own_channel` is expected to fail.
+`keep_a_detached_upload_to_a_silent_giver_unless_a_writer_learns_of_its_failure` tests the rule.
 
 **Tests.** `end_the_calls_beside_detached_ones_on_the_callbacks_of_a_silent_giver_at_once`,
 `end_a_call_on_the_promise_of_an_unsent_call_to_a_silent_giver` and

@@ -14,6 +14,9 @@ of gifts would otherwise take quadratic space. Only 64 gifts of a message have a
 **Failed attempt.** At first every certificate carried those frames. A model that reviewed the fix made 5,000 gifts behind 50 KB of replies, which
 took 215 MB and filled the recipient. A session now sends eight such wormholes, and then four a second. The first that arrives serves every gift behind it.
 
+**Open.** If calls and gifts alternate behind such frames, each gift needs a longer wormhole, and the ninth of a burst has none. It then needs the giver's link.
+Exempting those would allow 40 copies of 64 KiB in each round trip. `carry_the_calls_between_many_gifts_behind_other_frames` is expected to fail.
+
 **Cost.** Up to 256 KiB a second in a session that gives behind unacknowledged releases or replies.
 
 **Test.** `rpc/tests/wormholes.rs`
