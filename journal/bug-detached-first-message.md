@@ -11,6 +11,9 @@ while it reads that call's packet. An expired call still does not start.
 
 **Failed attempt.** Waiting only for the handshake's confirmation. A size probe confirmed it, and the update followed on a connection: 22 of 400 were still lost.
 
+A model that reviewed the fix found two calls that get no update: one that had timed out unsent, which blocked its reference, and one of a dead caller,
+which delayed a shutdown. The host now drops both (`await_no_update_of_a_first_message_that_its_caller_will_not_send`).
+
 **What remains.** An update that is lost or delayed beyond the deadline of a call that has arrived still breaks the reference. Nothing is skipped.
 
 **Test.** `expire_no_call_of_a_first_message_before_its_caller_can_have_detached_it`, `keep_the_stream_of_a_detached_call_through_a_partition_that_precedes_its_handler`

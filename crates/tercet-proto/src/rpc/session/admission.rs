@@ -139,6 +139,7 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
         estimated_start: estimate_local_time(&context.link, made_at),
         has_fixed_deadline: is_overdue || !flags.contains(CallFlags::COUNTS_PROGRESS),
         is_expired: false,
-        awaits_first_update: !context.link.is_confirmed(),
+        // A call that has timed out unsent gets no `Expire`.
+        awaits_first_update: !context.link.is_confirmed() && !flags.contains(CallFlags::CANCELLED),
     }
 }

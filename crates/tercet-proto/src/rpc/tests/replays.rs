@@ -261,3 +261,27 @@ fn expire_no_call_of_a_first_message_before_its_caller_can_have_detached_it() {
         assert_eq!(network.endpoints[CALLEE].reference(gift).poll_ready(), Poll::Ready(Ok(())));
     }
 }
+
+#[test]
+fn await_no_update_of_a_first_message_that_its_caller_will_not_send() {
+    for is_cancelled in [true, false] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        network.start_call(reference, OutgoingCall::default());
+        let (job, certificate) = (network.take_request(HOST).unwrap(), network.issue_certificate(reference));
+        let gift = network.endpoints[CALLEE].redeem(certificate);
+        let call = OutgoingCall { timeout: Some(Duration::from_millis(200)), ..OutgoingCall::default() };
+        let (id, _) = network.endpoints[CALLEE].reference(gift).start_call(call).unwrap();
+        // A call that times out unsent has the same flag.
+        is_cancelled.then(|| network.endpoints[CALLEE].call(id).cancel_unread());
+        let first_message = take_first_message(&mut network.endpoints[CALLEE]);
+        network.isolated = Some(CALLEE);
+        deliver_to_host(&mut network, CALLEE, first_message);
+        assert_eq!(network.endpoints[HOST].queued_call_count(), 1);
+        network.run_for(Duration::from_secs(1));
+        network.endpoints[HOST].request(job.id).finish(Ok(OutgoingMessage::default()));
+        (!is_cancelled).then(|| network.endpoints[HOST].start_shutdown());
+        network.run_for(Duration::from_secs(1));
+        assert_eq!(network.endpoints[HOST].queued_call_count(), 0, "is_cancelled={is_cancelled}");
+    }
+}

@@ -106,16 +106,10 @@ impl CallHandle<'_> {
     /// Returns the call's unread error and marks it as read, if later calls may run without the call. The error is
     /// available before its [`Event::CallEnded`](crate::Event::CallEnded) is polled.
     pub fn take_refusal(&mut self) -> Option<CallError> {
-        use UnknownReason::{Blocked, PortClosed, Queued, SilentGiver, Timeout};
-        let UnreadError { error, is_dropped, .. } = self.tables.calls.unread_errors.get(&self.id)?;
-        let is_refusal = matches!(
-            error,
-            CallError::NotExecuted(_)
-                | CallError::OutcomeUnknown(
-                    Timeout { .. } | Blocked { .. } | Queued(_) | SilentGiver { .. } | PortClosed(_)
-                )
-        );
-        (is_refusal || *is_dropped).then(|| error.clone()).inspect(|_| self.mark_error_read())
+        let UnreadError { error, is_abandoned, .. } = self.tables.calls.unread_errors.get(&self.id)?;
+        (*is_abandoned || matches!(error, CallError::NotExecuted(_)))
+            .then(|| error.clone())
+            .inspect(|_| self.mark_error_read())
     }
 
     /// Stops waiting for a call and signals its handler. The call can start until its deadline. This reverses

@@ -52,6 +52,8 @@ struct UnreadError {
     error: CallError,
     /// The call is known never to run.
     is_dropped: bool,
+    /// This node has ended the wait before the host's answer.
+    is_abandoned: bool,
 }
 
 impl Calls {
@@ -228,7 +230,9 @@ impl Tables {
         call.outcome = Outcome::Reported;
         if let (Err(error), false) = (&result, call.is_ignored) {
             let Call { reference, position, .. } = *call;
-            unread_errors.insert(id, UnreadError { reference, position, error: error.clone(), is_dropped: false });
+            let is_abandoned = call.delivery != Delivery::Ended;
+            unread_errors
+                .insert(id, UnreadError { reference, position, error: error.clone(), is_dropped: false, is_abandoned });
         }
         if let Some(promise) = call.promise.take() {
             self.outbox.push(Task::BreakPromise(promise, evidence));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::{CallName, Context, Export, ImportFrame, IncomingCall, Position};
 use crate::ReferenceError::CallDropped;
 use crate::rpc::frame::{CallFlags, CallUpdate};
+use crate::rpc::partition::Phase;
 use crate::rpc::session::call_queue::QueuedCall;
 use crate::{RejectReason, Time};
 
@@ -49,7 +50,7 @@ impl Export {
         let caller_time = Some(queued.caller_time).filter(|_| queued.has_fixed_deadline && !context.peer.is_ended());
         let caller_deadline = caller_time.map_or(Time::MAX, |time| time + queued.call.timeout);
         if deadline <= now || caller_deadline <= context.link.latest_peer_time() {
-            if !self.awaits_update(queued) {
+            if !self.awaits_update(context, queued) {
                 return Poll::Ready(true);
             }
             (self.awaits_caller_time, self.scan_at) = (true, now + UPDATE_POLL_INTERVAL);
@@ -70,8 +71,8 @@ impl Export {
 
     /// Whether the call must not be dropped before its caller's `Expire`. Nothing can follow a first message until the
     /// handshake has ended, so the caller may have detached it long ago.
-    fn awaits_update(&self, queued: &QueuedCall) -> bool {
-        queued.awaits_first_update && self.release.is_none()
+    fn awaits_update(&self, context: &Context, queued: &QueuedCall) -> bool {
+        queued.awaits_first_update && self.release.is_none() && context.tables.phase < Phase::ShuttingDown
     }
 
     /// Returns when a queued call times out unless its streams, or those ahead of them, make progress.
@@ -125,7 +126,7 @@ impl Export {
                     Some(check_at) => check_at,
                     None => return self.fail_from(context, position, CallDropped),
                 },
-                false if self.awaits_update(queued) => queued.deadline().max(now + UPDATE_POLL_INTERVAL),
+                false if self.awaits_update(context, queued) => queued.deadline().max(now + UPDATE_POLL_INTERVAL),
                 false => queued.deadline(),
             };
             match deadline <= now {
