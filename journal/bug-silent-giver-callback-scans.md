@@ -10,16 +10,13 @@ timed out. So it did behind one handler that wrote to the stream of a detached c
 reference has the scan's mark. A promise did not inherit the mark, and the search for new calls stopped at a detached
 one. Nothing ended the streams of detached calls.
 
-**Fix.** A promise inherits the mark, and the scan also visits those of unsent calls. Each call records that it was visited. When a handler is cancelled, the
-streams of the detached calls that were made since its start fail. Failing those of all detached calls was rejected: it
-would lose the upload of a handler that has reported success, for a pause of 5 s. Each handler that waits in this way
-still costs the gift 5 s, like one that only computes.
+**Fix.** A promise inherits the mark, and the scan also visits those of unsent calls. Each call records that it was visited.
 
-A model that reviewed the fix found that it also destroyed the detached uploads of other clients' handlers, in silence. The node cannot tell which
-handler has made a call. So a stream now fails only while its `ByteWriter` is blocked, which then gets the error. A handler that feeds such a stream
-through a channel of its own is only cancelled, so `end_the_wait_of_a_handler_that_feeds_a_detached_upload_through_its_own_channel` is expected to fail.
-`keep_a_detached_upload_to_a_silent_giver_unless_a_writer_learns_of_its_failure` tests the rule.
+**Open.** A handler that writes to the stream of a detached call is cancelled after 5 s. If it ignores that, the gift waits until the giver returns or its session ends.
 
-**Tests.** `end_the_calls_beside_detached_ones_on_the_callbacks_of_a_silent_giver_at_once`,
-`end_a_call_on_the_promise_of_an_unsent_call_to_a_silent_giver` and
-`fail_only_the_detached_uploads_to_a_silent_giver_whose_handler_is_cancelled`.
+**Failed attempts.** Failing the streams of the detached calls that were made since the cancelled handler's start. The node cannot tell which task has made
+a call, so that destroyed other clients' uploads in silence, as a model that reviewed the fix found. Failing only those whose `ByteWriter` was blocked
+ended the wait after 6 s and lost nothing in silence, but could still fail another task's upload.
+
+**Tests.** `end_the_calls_beside_detached_ones_on_the_callbacks_of_a_silent_giver_at_once`, `end_a_call_on_the_promise_of_an_unsent_call_to_a_silent_giver` and
+`keep_the_detached_upload_of_another_task_to_a_silent_giver`. `fail_only_the_detached_uploads_to_a_silent_giver_whose_handler_is_cancelled` is expected to fail.

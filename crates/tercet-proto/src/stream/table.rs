@@ -1,9 +1,6 @@
 //! The application's handles to streams. A handle exists before its stream has a session, and outlives that session.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -24,8 +21,6 @@ pub(crate) struct StreamTable {
 struct Handle {
     state: State,
     application: Application,
-    /// Present if the source is a pipe.
-    is_writer_blocked: Option<Arc<AtomicBool>>,
 }
 
 enum State {
@@ -49,19 +44,7 @@ enum Application {
 impl StreamTable {
     /// Creates the sending end of a stream, to be put into one message.
     pub fn create(&mut self, expected_length: Option<u64>) -> StreamId {
-        self.handles.insert(Handle {
-            state: State::Unsent(expected_length),
-            application: Application::Active,
-            is_writer_blocked: None,
-        })
-    }
-
-    pub fn watch_writer(&mut self, id: StreamId, is_blocked: Arc<AtomicBool>) {
-        self.handles[id].is_writer_blocked = Some(is_blocked);
-    }
-
-    pub fn has_blocked_writer(&self, id: StreamId) -> bool {
-        self.handles.get(id).and_then(|handle| handle.is_writer_blocked.as_ref()).is_some_and(|flag| flag.load(Relaxed))
+        self.handles.insert(Handle { state: State::Unsent(expected_length), application: Application::Active })
     }
 
     pub fn get_expected_length(&self, id: StreamId) -> Option<u64> {

@@ -68,11 +68,6 @@ impl Encoded {
         if let Some(attachments) = &mut self.attachments {
             let lengths = attachments.sources.iter().map(Source::expected_length);
             attachments.stream_ids = lengths.map(|length| endpoint.create_stream(length)).collect();
-            for (&id, source) in attachments.stream_ids.iter().zip(&attachments.sources) {
-                if let Source::Pipe(_, is_blocked) = source {
-                    endpoint.stream(id).watch_writer(is_blocked.clone());
-                }
-            }
             message.streams = attachments.stream_ids.clone();
             message.references = attachments.references.iter().map(Reference::to_gift).collect();
         }

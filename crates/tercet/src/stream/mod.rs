@@ -155,8 +155,8 @@ impl ByteStream {
     /// # Ok(()) });
     /// ```
     pub fn pipe() -> (ByteWriter, Self) {
-        let (writer, source) = writer::create_pipe();
-        (writer, Self::new(Origin::Local(source)))
+        let (writer, reader) = writer::create_pipe();
+        (writer, Self::from_stream(reader))
     }
 
     /// Returns the next non-empty chunk without copying it, or `None` after the last byte. It is cancel safe.

@@ -2,8 +2,6 @@
 
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
@@ -25,8 +23,6 @@ pub(crate) enum Source {
     },
     File(Box<FileReader>),
     Stream(Pin<Box<dyn Stream<Item = io::Result<Bytes>> + Send>>),
-    /// The flag is set while its writer is blocked.
-    Pipe(Pin<Box<dyn Stream<Item = io::Result<Bytes>> + Send>>, Arc<AtomicBool>),
     /// The sender takes it apart, and reports how the stream has ended.
     Observed(Box<(Source, oneshot::Sender<StreamError>)>),
     /// Keeps a failed source from reporting end-of-file on the next read.
@@ -36,7 +32,7 @@ pub(crate) enum Source {
 impl Source {
     /// Whether its chunks come from the application.
     pub(super) fn has_foreign_chunks(&self) -> bool {
-        matches!(self, Self::Bytes(_) | Self::Stream(_) | Self::Pipe(..))
+        matches!(self, Self::Bytes(_) | Self::Stream(_))
     }
 
     pub(crate) fn expected_length(&self) -> Option<u64> {
@@ -79,7 +75,7 @@ impl Source {
                 allocator.create_chunk(buffer, length)
             }
             Self::File(reader) => ready!(reader.poll_read(context, max_length))?,
-            Self::Stream(stream) | Self::Pipe(stream, _) => loop {
+            Self::Stream(stream) => loop {
                 let budget = ready!(coop::poll_proceed(context));
                 match ready!(stream.as_mut().poll_next(context)).transpose()? {
                     Some(chunk) if chunk.is_empty() => budget.made_progress(),

@@ -2,17 +2,15 @@
 
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use futures_core::Stream;
 use tokio::io::AsyncWrite;
 use tokio::sync::mpsc;
 use tokio_util::sync::PollSender;
 
-use super::{Source, Upstream};
+use super::Upstream;
 
 const MAX_QUEUED_CHUNKS: usize = 4;
 const MAX_WRITE_BYTES: usize = 64 * 1024;
@@ -26,11 +24,10 @@ const MAX_WRITE_BYTES: usize = 64 * 1024;
 pub struct ByteWriter {
     /// Each chunk has the stream that its task has read last. No chunk marks the end of the stream.
     sender: PollSender<(Option<Bytes>, Option<Upstream>)>,
-    is_blocked: Arc<AtomicBool>,
     is_finished: bool,
 }
 
-pub(super) fn create_pipe() -> (ByteWriter, Source) {
+pub(super) fn create_pipe() -> (ByteWriter, impl Stream<Item = io::Result<Bytes>>) {
     let (sender, mut receiver) = mpsc::channel::<(Option<Bytes>, Option<Upstream>)>(MAX_QUEUED_CHUNKS);
     let chunks = futures_util::stream::poll_fn(move |context| match ready!(receiver.poll_recv(context)) {
         Some((chunk, upstream)) => {
@@ -39,9 +36,7 @@ pub(super) fn create_pipe() -> (ByteWriter, Source) {
         }
         None => Poll::Ready(Some(Err(io::Error::other("the `ByteWriter` was dropped before `shutdown`")))),
     });
-    let is_blocked = Arc::new(AtomicBool::new(false));
-    let source = Source::Pipe(Box::pin(chunks), is_blocked.clone());
-    (ByteWriter { sender: PollSender::new(sender), is_blocked, is_finished: false }, source)
+    (ByteWriter { sender: PollSender::new(sender), is_finished: false }, chunks)
 }
 
 impl ByteWriter {
@@ -51,10 +46,8 @@ impl ByteWriter {
     }
 
     fn poll_send(&mut self, context: &mut Context<'_>, item: impl FnOnce() -> Option<Bytes>) -> Poll<io::Result<()>> {
-        let reservation = self.sender.poll_reserve(context);
-        self.is_blocked.store(reservation.is_pending(), Relaxed);
-        let result =
-            ready!(reservation).and_then(|()| self.sender.send_item((item(), Upstream::find_latest_read(context))));
+        let result = ready!(self.sender.poll_reserve(context))
+            .and_then(|()| self.sender.send_item((item(), Upstream::find_latest_read(context))));
         Poll::Ready(result.map_err(|_| io::Error::new(io::ErrorKind::BrokenPipe, "the `ByteStream` is closed")))
     }
 }
@@ -76,22 +69,5 @@ impl AsyncWrite for ByteWriter {
             self.is_finished = true;
         }
         Poll::Ready(Ok(()))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn flag_is_set_only_while_a_write_is_pending() {
-        let (mut writer, Source::Pipe(mut chunks, is_blocked)) = create_pipe() else { panic!("not a pipe") };
-        let context = &mut Context::from_waker(std::task::Waker::noop());
-        while Pin::new(&mut writer).poll_write(context, &[0]).is_ready() {
-            assert!(!is_blocked.load(Relaxed));
-        }
-        assert!(is_blocked.load(Relaxed));
-        assert!(chunks.as_mut().poll_next(context).is_ready());
-        assert!(Pin::new(&mut writer).poll_shutdown(context).is_ready() && !is_blocked.load(Relaxed));
     }
 }

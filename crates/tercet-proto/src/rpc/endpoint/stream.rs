@@ -1,7 +1,5 @@
 //! The driver's operations on a stream.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -26,11 +24,6 @@ impl StreamHandle<'_> {
     /// Reports that the stream's source is pending, and holds `byte_count` bytes meanwhile.
     pub fn reserve_capacity(&mut self, byte_count: usize) {
         self.partition.update_stream(self.id, |streams, context| streams.reserve(context, self.id, byte_count));
-    }
-
-    /// Names the flag that is set while the program waits to write to the stream's source, and so would see its failure.
-    pub fn watch_writer(&mut self, is_blocked: Arc<AtomicBool>) {
-        self.partition.tables.streams.watch_writer(self.id, is_blocked);
     }
 
     /// Sends a prefix of `chunk` without copying it. Ready once `chunk` is empty.

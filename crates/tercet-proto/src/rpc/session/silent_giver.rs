@@ -3,7 +3,7 @@
 //! The host cannot see what a handler awaits. So it ends all waits on the callbacks that the caller has passed through
 //! the same reference, and on the references and streams that those have returned.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Context, Exports, StreamOwner};
@@ -52,39 +52,35 @@ pub(super) fn interrupt_handlers(context: &mut Context, table: &mut Exports, sca
     if now < silent_at {
         return next_check.min(silent_at);
     }
-    // Each affected export, and the start of its handler if that is cancelled.
-    let mut numbers = BTreeMap::new();
+    let mut numbers = BTreeSet::new();
     for number in table.delaying_gifts().clone() {
         let times = table.update(context, number, |export, context| export.interrupt_blocking_call(context, timeout));
-        let Some(times @ [interrupted_at, cancelled_at, started_at]) = times.flatten() else { continue };
-        numbers.extend((interrupted_at <= now).then_some((number, (cancelled_at <= now).then_some(started_at))));
+        let Some(times @ [interrupted_at, _]) = times.flatten() else { continue };
+        numbers.extend((interrupted_at <= now).then_some(number));
         next_check = times.into_iter().filter(|&time| now < time).fold(next_check, Time::min);
     }
     if now < *scan_at || numbers.is_empty() {
         return if now < *scan_at { next_check.min(*scan_at) } else { next_check };
     }
     *scan_at = next_check;
-    let find_affected =
-        |owner: Option<Route>| owner.filter(|own| own.session == key).and_then(|own| numbers.get(&own.number));
+    let is_affected =
+        |owner: Option<Route>| owner.is_some_and(|own| own.session == key && numbers.contains(&own.number));
     let mut ids = context.imports.list_references();
     while let Some(id) = ids.pop() {
-        let Some(reference) = context.tables.references.get_mut(id) else { continue };
-        let Some(&cancelled_start) = find_affected(reference.callback_of) else { continue };
+        let Some(reference) = context.tables.references.get_mut(id).filter(|held| is_affected(held.callback_of)) else {
+            continue;
+        };
         reference.interrupted_until = now + 2 * timeout / SCANS_PER_TIMEOUT;
         // The session does not know the promises of unsent calls yet.
         ids.extend(reference.calls.unsent().filter_map(|call| context.tables.calls[call].promise));
         context.tables.expire_calls(id, timeout);
         context.tables.end_capacity_wait(id);
-        // A handler can wait to write to a detached call.
-        if let Some(start) = cancelled_start {
-            context.tables.fail_streams_since(id, start, &StreamError::Timeout { timeout });
-        }
     }
     let streams = context.streams.iter().filter(|&(stream, owner)| match *owner {
         // The arguments of a call must arrive, since it keeps its position.
         StreamOwner::Call(call) | StreamOwner::Result(call, _) => {
             !context.tables.calls.is_unanswered(call)
-                && find_affected(context.tables.calls.find_callback_owner(call, stream)).is_some()
+                && is_affected(context.tables.calls.find_callback_owner(call, stream))
         }
         _ => false,
     });

@@ -1,7 +1,5 @@
 //! Every handler learns when its caller has stopped waiting, and every call ends.
 
-use std::sync::Arc;
-
 use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -435,7 +433,9 @@ fn end_the_calls_beside_detached_ones_on_the_callbacks_of_a_silent_giver_at_once
     }
 }
 
+/// A known bug (`journal/bug-silent-giver-callback-scans.md`).
 #[test]
+#[should_panic(expected = "the handler still waits to write")]
 fn fail_only_the_detached_uploads_to_a_silent_giver_whose_handler_is_cancelled() {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);
@@ -448,7 +448,6 @@ fn fail_only_the_detached_uploads_to_a_silent_giver_whose_handler_is_cancelled()
         let (request, host) = (network.take_request(HOST).unwrap(), &mut network.endpoints[HOST]);
         let call = create_stream_call(host);
         let stream = call.message.streams[0];
-        host.stream(stream).watch_writer(Arc::new(true.into()));
         let (id, _) = host.reference(request.message.references[0]).start_call(call).unwrap();
         host.call(id).detach();
         (request, stream)
@@ -460,8 +459,9 @@ fn fail_only_the_detached_uploads_to_a_silent_giver_whose_handler_is_cancelled()
     network.run_for(SECOND);
     network.endpoints[HOST].request(first_request.id).finish(Ok(OutgoingMessage::default()));
     let (request, stream) = start_upload(&mut network);
-    let wait = network.run_until(|network| has_failed(network, stream));
-    assert!(wait <= 6 * SECOND && is_cancelled(&network, &request), "{wait:?}");
+    network.run_for(6 * SECOND);
+    assert!(is_cancelled(&network, &request));
+    assert!(has_failed(&mut network, stream), "the handler still waits to write");
     assert!(!has_failed(&mut network, first_stream));
 }
 
@@ -566,28 +566,13 @@ fn return_the_error_of_a_call_that_a_silent_giver_or_closed_port_has_ended_befor
     }
 }
 
-/// Detaches an upload to a silent giver's callback, and returns whether its stream fails within 7 s.
-fn is_detached_upload_interrupted(prepare_stream: fn(&mut Endpoint, StreamId)) -> bool {
+#[test]
+fn keep_the_detached_upload_of_another_task_to_a_silent_giver() {
     let (mut network, callback) = obtain_callback_of_silent_giver();
     let call = create_stream_call(&mut network.endpoints[HOST]);
     let stream = call.message.streams[0];
-    prepare_stream(&mut network.endpoints[HOST], stream);
     let (id, _) = network.endpoints[HOST].reference(callback).start_call(call).unwrap();
     network.endpoints[HOST].call(id).detach();
     network.run_for(7 * SECOND);
-    matches!(network.endpoints[HOST].stream(stream).poll_capacity(), Poll::Ready(Err(_)))
-}
-
-#[test]
-fn keep_a_detached_upload_to_a_silent_giver_unless_a_writer_learns_of_its_failure() {
-    assert!(!is_detached_upload_interrupted(|_, _| {}));
-    assert!(!is_detached_upload_interrupted(|host, id| host.stream(id).watch_writer(Arc::new(false.into()))));
-    assert!(is_detached_upload_interrupted(|host, id| host.stream(id).watch_writer(Arc::new(true.into()))));
-}
-
-/// A known limit (`journal/bug-silent-giver-callback-scans.md`). The node cannot tell this stream from one that nobody feeds.
-#[test]
-#[should_panic(expected = "the handler still feeds its stream")]
-fn end_the_wait_of_a_handler_that_feeds_a_detached_upload_through_its_own_channel() {
-    assert!(is_detached_upload_interrupted(|_, _| {}), "the handler still feeds its stream");
+    assert!(matches!(network.endpoints[HOST].stream(stream).poll_capacity(), Poll::Ready(Ok(_))));
 }

@@ -152,18 +152,6 @@ impl Tables {
         }
     }
 
-    /// Fails the streams of the calls on `id` that were made from `start` on, if their writers are blocked. Any handler
-    /// may have made such a call, and nobody would learn that another stream of a detached call has failed.
-    pub fn fail_streams_since(&mut self, id: ReferenceId, start: Time, error: &StreamError) {
-        let list = &self.references[id].calls;
-        for id in list.sent().chain(list.unsent()).filter(|&id| start <= self.calls[id].progress_at).collect::<Vec<_>>()
-        {
-            for stream in self.calls.list_streams(id).filter(|&stream| self.streams.has_blocked_writer(stream)) {
-                self.outbox.fail_stream(stream, error.clone());
-            }
-        }
-    }
-
     /// Reports an unknown outcome for the awaited calls of `reference`. They still run, in order, if `peer` returns.
     pub fn handle_closed_port(&mut self, reference: ReferenceId, peer: &PeerDescription) {
         let list = &self.references[reference].calls;

@@ -222,9 +222,8 @@ impl Export {
     }
 
     /// Fails the streams of the blocking call, if it has waited for `timeout` for a caller that is silent. A handler may
-    /// need nothing from that caller, so it is cancelled only once it has run for as long. Returns those two times, and
-    /// the handler's start.
-    pub fn interrupt_blocking_call(&mut self, context: &mut Context, timeout: Duration) -> Option<[Time; 3]> {
+    /// need nothing from that caller, so it is cancelled only once it has run for as long. Returns those two times.
+    pub fn interrupt_blocking_call(&mut self, context: &mut Context, timeout: Duration) -> Option<[Time; 2]> {
         let call = self.queue.blocking_call()?;
         // The call may have come through a wormhole, long after the caller's last packet.
         let (position, deadline) = (call.position, call.arrived_at + timeout);
@@ -237,7 +236,7 @@ impl Export {
                 self.cancel_overdue_call(context, position, timeout, true);
             }
         }
-        Some([deadline, cancel_at, self.busy_since])
+        Some([deadline, cancel_at])
     }
 
     fn is_droppable(&self, call: &IncomingCall) -> bool {
