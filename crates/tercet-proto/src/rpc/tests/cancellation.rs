@@ -574,5 +574,9 @@ fn keep_the_detached_upload_of_another_task_to_a_silent_giver() {
     let (id, _) = network.endpoints[HOST].reference(callback).start_call(call).unwrap();
     network.endpoints[HOST].call(id).detach();
     network.run_for(7 * SECOND);
-    assert!(matches!(network.endpoints[HOST].stream(stream).poll_capacity(), Poll::Ready(Ok(_))));
+    network.isolated = None;
+    network.run_for(5 * SECOND);
+    assert_eq!(network.endpoints[HOST].stream(stream).write(&mut vec![0].into()), Poll::Ready(Ok(())));
+    let received = network.take_request(CALLER).unwrap().message.streams[0];
+    assert!(matches!(network.endpoints[CALLER].stream(received).read(), Poll::Ready(Ok(Some(_)))));
 }
