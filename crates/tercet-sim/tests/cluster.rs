@@ -46,6 +46,13 @@ fn stampede_fills_the_link_without_a_collapse() {
     });
 }
 
+/// A known issue (`journal/bug-two-way-stampede.md`).
+#[test]
+#[should_panic(expected = "collapse: the transfers took")]
+fn stampede_in_both_directions_keeps_the_link_busy() {
+    assert_run_passes(generate_plan(Scenario::Stampede, 81_062, 200, 20), &["link bytes sent"]);
+}
+
 #[test]
 fn stampede_keeps_its_rate_under_a_delay_that_it_does_not_cause() {
     let foreign_delay = [1, 8].map(Duration::from_millis);

@@ -410,6 +410,21 @@ fn start_no_handshake_for_the_unused_lazy_gift_of_a_promise() {
     assert!(network.take_request(CALLEE).is_some());
 }
 
+/// A known issue (`journal/bug-lazy-gift-of-slow-promise.md`).
+#[test]
+#[should_panic(expected = "HandoffTimeout")]
+fn keep_the_unused_lazy_gift_of_a_promise_that_outlasts_the_handoff_timeout() {
+    let mut network = Network::new(&Config::default());
+    let inbox = network.obtain_reference(CALLER, HOST);
+    let (promise, creation) = network.create_promise();
+    network.start_call(inbox, create_gift_call(Gift { is_lazy: true, ..promise.into() }));
+    let gift = network.take_request(HOST).unwrap().message.references[0];
+    network.run_for(Duration::from_secs(12));
+    network.return_new_object(CALLEE, &creation);
+    network.endpoints[HOST].reference(gift).start_call(OutgoingCall::default()).unwrap();
+    assert!(network.take_request(CALLEE).is_some());
+}
+
 /// Gives a promise that resolves to an object of its giver, and runs `end_giver` before its certificate is presented.
 fn present_a_promise_late(giver_config: Config, end_giver: fn(&mut Network)) {
     let mut network = Network::with_configs([giver_config, Config::default(), Config::default()]);
