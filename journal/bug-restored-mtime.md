@@ -11,6 +11,8 @@
   which is blind to a change of a block that ends in its own CRC. A second read of every file, which doubles the disk reads of a large one.
 - **Cost:** A hash of every file, and a second read of a new, renamed or growing one. That read took 0.11 to 0.15 s of CPU for each GB
   (200 MB in the page cache, four pairs of runs).
+- **Remains:** If a task copies the file's stream to a pipe, the pipe's stream does not learn of the second read, and times out if that
+  takes longer than its timeout. `slow_second_read_behind_a_pipe_does_not_time_out` is expected to fail.
 - **Test:** `tests/api/files.rs`: `change_of_any_byte_that_was_read_fails_a_stream_whatever_the_metadata_shows`,
   `link_mode_removal_and_append_fail_no_stream`, `slow_second_read_of_a_renamed_file_does_not_time_out`;
   `tests/isolation/streams.rs`: `second_reads_of_files_keep_no_buffers_between_their_jobs`.

@@ -101,6 +101,8 @@ pub(super) struct Relay {
     timer: Option<Pin<Box<Sleep>>>,
     /// The latest progress of the stream that was passed upstream.
     progress_at: Option<Time>,
+    /// The stream waits for its source, so its receiver does not delay any read.
+    pub(super) is_source_pending: bool,
 }
 
 impl Relay {
@@ -121,7 +123,7 @@ impl Relay {
     /// Makes the reports for the outgoing stream `id` that are due, and wakes `context` for the next ones.
     pub(super) fn poll_reports(&mut self, context: &mut Context<'_>, shared: &Arc<Shared>, id: StreamId) {
         let Activity { upstreams: UpstreamMap(upstreams), has_progress } = &mut self.activity;
-        while (*has_progress || !upstreams.is_empty())
+        while (*has_progress || !(upstreams.is_empty() || self.is_source_pending))
             && self.timer.get_or_insert_with(|| Box::pin(sleep(REPORT_INTERVAL))).as_mut().poll(context).is_ready()
         {
             self.timer = None;

@@ -101,6 +101,7 @@ impl Sender {
     ) -> Poll<Result<ControlFlow<()>, StreamError>> {
         let Self { shared, id, source, unsent, releaser, relay } = self;
         let id = *id;
+        relay.is_source_pending = false;
         loop {
             let progress = ready!(coop::poll_proceed(context));
             let capacity = ready!(shared.poll_stream(id, context.waker(), |endpoint| {
@@ -114,6 +115,7 @@ impl Sender {
                 return Poll::Ready(Ok(ControlFlow::Continue(())));
             }
             let Poll::Ready(chunk) = relay.observe_source(|| source.poll_chunk(context, capacity)) else {
+                relay.is_source_pending = true;
                 // Only a file's read keeps its buffer while it is pending.
                 let held_bytes = if matches!(source, Source::File(_)) { capacity } else { 0 };
                 shared.update(|state| state.endpoint.stream(id).reserve_capacity(held_bytes));

@@ -13,7 +13,7 @@ use futures_util::FutureExt;
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 use rustix::process::{Uid, geteuid};
 use tercet::ByteStream;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Builder;
 use tokio::task::spawn_blocking;
 
@@ -316,13 +316,12 @@ async fn link_mode_removal_and_append_fail_no_stream() -> Result<()> {
 }
 
 /// Each job of the blocking pool takes 5 s, so the second read of 10 MiB outlasts the timeout of 30 s.
-#[test]
-fn slow_second_read_of_a_renamed_file_does_not_time_out() -> Result<()> {
+fn upload_with_slow_second_read(wrap_stream: fn(ByteStream) -> ByteStream) -> Result<()> {
     Builder::new_current_thread().enable_all().start_paused(true).max_blocking_threads(1).build()?.block_on(async {
         let node = tercet::Node::builder().start().await?;
         let (file, length) = (tempfile::NamedTempFile::new()?, 10 << 20);
         fs::write(&file, vec![1; length])?;
-        let stream = ByteStream::from_file(File::open(&file)?);
+        let stream = wrap_stream(ByteStream::from_file(File::open(&file)?));
         fs::rename(&file, &tempfile::NamedTempFile::new()?)?;
         let (start, upload) = (tokio::time::Instant::now(), tokio::spawn(SinkRef::new(&node, ()).count_bytes(stream)));
         while !upload.is_finished() {
@@ -339,6 +338,25 @@ fn slow_second_read_of_a_renamed_file_does_not_time_out() -> Result<()> {
         assert!(start.elapsed() > Duration::from_secs(45));
         Ok(())
     })
+}
+
+#[test]
+fn slow_second_read_of_a_renamed_file_does_not_time_out() -> Result<()> {
+    upload_with_slow_second_read(|stream| stream)
+}
+
+#[test]
+#[should_panic(expected = "no progress within its timeout")]
+fn slow_second_read_behind_a_pipe_does_not_time_out() {
+    let copy_to_pipe = |mut stream| {
+        let (mut writer, output) = ByteStream::pipe();
+        tokio::spawn(async move {
+            tokio::io::copy_buf(&mut stream, &mut writer).await?;
+            writer.shutdown().await
+        });
+        output
+    };
+    upload_with_slow_second_read(copy_to_pipe).unwrap();
 }
 
 #[tercet::interface]

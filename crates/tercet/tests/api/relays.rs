@@ -172,6 +172,24 @@ async fn quiet_source_behind_a_relay_times_out_while_the_reader_makes_progress()
     assert_eq!(start.elapsed().as_secs(), 30);
 }
 
+#[tokio::test(start_paused = true)]
+async fn idle_relay_does_not_poll_its_source() {
+    let ((_, relay, _), (mut writer, data)) = (start_servers().await, ByteStream::pipe());
+    let mut echo = relay.echo_bytes(data).await.unwrap();
+    let (poll_sender, poll_receiver) = mpsc::unbounded_channel();
+    let source = stream::poll_fn(move |context| {
+        _ = poll_sender.send(());
+        echo.poll_next_unpin(context)
+    });
+    let mut second_echo = relay.echo_bytes(ByteStream::from_stream(source)).await.unwrap();
+    writer.write_all(b"first").await.unwrap();
+    second_echo.chunk().await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    let poll_count = poll_receiver.len();
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(poll_receiver.len(), poll_count);
+}
+
 /// The caller stops reading the echo, so each end is a relay that waits for the other.
 #[tokio::test(start_paused = true)]
 async fn relays_that_block_each_other_time_out() {
