@@ -4,7 +4,7 @@ use std::alloc::System;
 use std::pin::pin;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
@@ -22,7 +22,7 @@ pub const KIB: usize = 1 << 10;
 pub const MIB: usize = 1 << 20;
 /// The default `max_buffered_bytes_per_peer`.
 pub const PEER_LIMIT_BYTES: usize = 32 * MIB;
-/// Detects a hang. It is below the default lease, which would end most of them. Time without a core does not count.
+/// Detects a hang. It is below the default lease, which would end most of them.
 const TEST_TIMEOUT: Duration = Duration::from_secs(55);
 
 /// Runs `test` while no other test does, because the allocator counts the whole process.
@@ -30,17 +30,7 @@ pub fn run_alone(test: impl Future<Output = ()>) {
     static LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
     let _guard = LOCK.lock();
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
-    let (mut test, start, initial_delay) = (pin!(test), Instant::now(), read_run_queue_delay());
-    let find_remaining_time = || (TEST_TIMEOUT + read_run_queue_delay() - initial_delay).checked_sub(start.elapsed());
-    runtime.block_on(async {
-        while timeout(find_remaining_time().expect("the test exceeded TEST_TIMEOUT"), &mut test).await.is_err() {}
-    });
-}
-
-/// Returns how long this thread has waited for a core, or zero if the kernel does not record that.
-fn read_run_queue_delay() -> Duration {
-    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    Duration::from_nanos(statistics.split(' ').nth(1).map_or(0, |nanoseconds| nanoseconds.parse().unwrap()))
+    runtime.block_on(async { timeout(TEST_TIMEOUT, test).await.expect("the test exceeded TEST_TIMEOUT") });
 }
 
 pub async fn wait_until(condition: impl Fn() -> bool) {
