@@ -27,6 +27,7 @@ machine). What grew was the free memory that glibc keeps after each new peak of 
 | Run | `memory_growth_ratio` | `reclaim_s` | Failures of healthy workers |
 |---|---|---|---|
 | Unchanged, seed 90211, 19 cores, at 7b5b6ea | 1.01 | 99.5: [a second bug](bug-reclaim-after-restart.md) | None |
+| Unchanged, seed 90211, 19 cores, at c39d692 | 1.00 | 90.0 | None |
 | One hour at a quarter of the size, seed 41, 6 cores, at fade5b4 | 1.09 | 90.0 | None in 20 million calls and 443,000 handoffs |
 
 In that hour a shard's mean anonymous memory was 22 MiB after 10 minutes, 28 after 30, and between 29.6 and 30.0 in the last 20.
