@@ -58,6 +58,13 @@ fn report_no_call_as_unexecuted_that_a_dialled_back_connection_has_carried() {
     tercet_sim::run_seed(3_483_347).unwrap();
 }
 
+/// A known issue (`journal/bug-skipped-call-of-slow-clock.md`).
+#[test]
+#[should_panic(expected = "skipped before their deadlines")]
+fn skip_no_call_before_its_deadline_at_a_paused_host() {
+    tercet_sim::run_seed(7_061_126).unwrap();
+}
+
 /// This package is optimized in every profile. See `journal/bug-miscompiled-deadline.md`.
 #[test]
 fn absent_deadline_stays_absent_in_optimized_code() {
