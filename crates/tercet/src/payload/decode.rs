@@ -44,8 +44,12 @@ pub(crate) fn decode_arguments<T: DeserializeOwned>(payload: Vec<u8>) -> Result<
     // The decoder does not see a `Value` that is built from serde's buffer. An error in its visitor would only make
     // `untagged` choose another variant.
     let initial_count = ELEMENT_COUNT.get();
-    let arguments = run_decoder(Decoder { is_arguments: true, ..Decoder::new(payload.into(), 0) })?;
-    if ELEMENT_COUNT.get() - initial_count > MAX_ARGUMENT_ELEMENTS {
+    let mut decoder = Decoder { is_arguments: true, ..Decoder::new(payload.into(), 0) };
+    let arguments = run_decoder(&mut decoder)?;
+    // `ELEMENT_COUNT` includes the variants that `untagged` has discarded, so the payload itself must be too large too.
+    if decoder.untyped_value_count + decoder.buffered_value_count > MAX_UNTYPED_VALUES
+        && ELEMENT_COUNT.get() - initial_count > MAX_ARGUMENT_ELEMENTS
+    {
         return Err(describe_untyped_limit().to_string());
     }
     Ok(arguments)
@@ -54,17 +58,17 @@ pub(crate) fn decode_arguments<T: DeserializeOwned>(payload: Vec<u8>) -> Result<
 /// Decodes the payload from `offset` to the end of `buffer`. A large value of bytes can keep an owned `buffer`.
 #[inline(always)]
 pub(crate) fn decode_buffer<T: DeserializeOwned>(buffer: Cow<'_, [u8]>, offset: usize) -> Result<T, String> {
-    run_decoder(Decoder::new(buffer, offset))
+    run_decoder(&mut Decoder::new(buffer, offset))
 }
 
 #[inline(always)]
-fn run_decoder<T: DeserializeOwned>(mut decoder: Decoder<'_>) -> Result<T, String> {
+fn run_decoder<T: DeserializeOwned>(decoder: &mut Decoder<'_>) -> Result<T, String> {
     let offset = decoder.offset;
-    match T::deserialize(&mut decoder) {
+    match T::deserialize(&mut *decoder) {
         Ok(value) if decoder.offset == decoder.payload.len() => Ok(value),
         Ok(_) => Err(format!("the payload has {} bytes after its value", decoder.payload.len() - decoder.offset)),
         Err(error) if decoder.is_buffer_taken => Err(error.to_string()),
-        Err(error) => Err(explain_error::<T>(&decoder, offset, error)),
+        Err(error) => Err(explain_error::<T>(decoder, offset, error)),
     }
 }
 
@@ -118,6 +122,8 @@ struct Decoder<'a> {
     visited_some_count: u8,
     total_some_count: usize,
     untyped_value_count: usize,
+    /// What the bytes in serde's buffer add to `untyped_value_count` if they become a `Value`.
+    buffered_value_count: usize,
     is_arguments: bool,
 }
 
@@ -249,8 +255,13 @@ impl<'a> Decoder<'a> {
             Token::Map(count) => remaining_bytes.min(count.saturating_mul(2)),
             // Bytes count only where a peer can make many handlers keep them. A byte has no allocation of its own, which
             // doubles the memory of a short string. The limit leaves room for the values around 8 MiB.
-            Token::Extension(BYTE_SEQUENCE_TYPE, range) if self.is_arguments && !fills_serde_buffer::<V>() => {
-                (range.len() - range.len() / 64).div_ceil(2)
+            Token::Extension(BYTE_SEQUENCE_TYPE, range) if self.is_arguments => {
+                let count = (range.len() - range.len() / 64).div_ceil(2);
+                if fills_serde_buffer::<V>() {
+                    self.buffered_value_count += count;
+                    return Ok(());
+                }
+                count
             }
             Token::Extension(REFERENCE_TYPE | STREAM_TYPE, _) => MARKER_VALUE_COUNT,
             Token::Extension(SOME_NIL_TYPE, _) => 1,

@@ -304,6 +304,26 @@ fn value_in_a_buffered_argument_has_the_limit_of_any_other() {
 }
 
 #[test]
+fn value_in_an_untagged_argument_counts_once() {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Request {
+        Create { _data: Value, _name: String },
+        Replace { _data: Value, _id: u64 },
+        Append { _data: Value },
+    }
+
+    fn decode_request(data: impl Serialize) -> Result<bool, String> {
+        let request = decode_arguments(encode(&BTreeMap::from([("_data", data)])))?;
+        Ok(matches!(request, Request::Append { .. }))
+    }
+
+    assert_eq!(decode_request(vec![7_u8; 8 << 20]), Ok(true));
+    assert_eq!(decode_request(vec![1000_u16; 3 << 20]), Ok(true));
+    assert!(decode_request(vec![7_u8; 33 << 18]).unwrap_err().contains("more than 4194304 values"));
+}
+
+#[test]
 fn named_fields_are_not_taken_by_position() {
     #[derive(Debug, Deserialize)]
     enum Request {
