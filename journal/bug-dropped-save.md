@@ -11,6 +11,7 @@
   then the directory's `fsync`, in that order. If the future is pending at any time in between, it can be dropped there. That leaves:
   - Both system calls inside the last poll. They took 8 ms in the median and up to 35 ms (300 runs, ext4), and on a stalled disk they
     never return. Handlers share their thread with the node, so each `save` would stop every peer's calls for that long.
+    `block_in_place` does not help: it panics on a current-thread runtime, and elsewhere still blocks the task that polls the handler.
   - Restoring the earlier file on a drop. No system call renames only if the target is still a given file, so this can overwrite a
     file that another writer has confirmed. A reader may also have seen the new file already, and have confirmed it to someone.
 
