@@ -22,8 +22,8 @@ use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, 
 /// A call in progress. Await it for the result.
 ///
 /// The call took its position in the order of its reference when the method was called. Dropping a `Call` discards the
-/// outcome, but does not retract or cancel the call, except after [`cancel_on_drop`](Self::cancel_on_drop). If a call
-/// whose `Call` was dropped is not executed, its reference breaks.
+/// outcome, but does not retract or cancel the call. If that call is then not executed, its reference breaks. The
+/// exceptions are [`cancel_on_drop`](Self::cancel_on_drop) and the calls of [`Remote::with_context`].
 ///
 /// ```
 #[doc = include_str!("../tests/doctest-prelude.txt")]

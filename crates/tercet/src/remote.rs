@@ -121,12 +121,13 @@ pub trait Remote: Clone + Send + Sync + 'static {
 
     /// Returns a clone for the calls that a handler makes on behalf of its caller.
     ///
-    /// They have the handler's [`deadline`](Context::deadline), unless they are given a shorter timeout. They are
-    /// cancelled when the handler's call is cancelled while they are awaited, and when they are dropped. One that was
-    /// [pipelined](crate::Call::pipeline) continues after its drop, until the handler's call is cancelled, but later calls
-    /// do not depend on it. After that
-    /// cancellation or the deadline, they are not executed, and after the cancellation the streams in their results fail. See [`NestedCallError`](crate::NestedCallError) for an
-    /// example.
+    /// They have the handler's [`deadline`](Context::deadline), unless they are given a shorter timeout. When the
+    /// handler's call is cancelled, so are those that were not [detached](crate::Call::detach), and the streams in their
+    /// results fail. Calls that are made after that cancellation or the deadline are not executed.
+    ///
+    /// Dropping such a call cancels it, unless it was [pipelined](crate::Call::pipeline). In both cases later calls and
+    /// gifts proceed if it is not executed, so await or detach a call that they rely on. See
+    /// [`NestedCallError`](crate::NestedCallError) for an example.
     #[must_use = "only calls on the returned reference have the context"]
     fn with_context(&self, context: &Context) -> Self {
         self.as_reference().with_options(|options| options.parent = Some(context.lifetime.clone()))

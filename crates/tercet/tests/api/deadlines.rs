@@ -116,6 +116,14 @@ trait Relay {
         Ok(target.append(2).await?)
     }
 
+    /// Returns the result of a call after the host has refused a pipelined one whose `Call` was dropped.
+    async fn drop_pipeline(&self, context: Context, target: ServiceRef, has_context: bool) -> Option<usize> {
+        let nested = if has_context { target.with_context(&context) } else { target };
+        let (call, _pipelined) = nested.as_reference().call_dynamic_pipelined("unknown", Value::Map(Vec::new()));
+        drop(call);
+        nested.append(2).await.ok()
+    }
+
     /// Never waits. Logs whether it has seen its cancellation within 20 s.
     async fn block_until_cancelled(&self, context: Context, log: ServiceRef) {
         let start = Instant::now();
@@ -311,6 +319,16 @@ async fn abandoned_wait_does_not_detach_a_pipelined_nested_call() -> Result<()> 
     let (client, host) = start_pair().await;
     assert_eq!(RelayRef::new(&client, ()).abandon_pipeline(host.service.clone()).await?, Ok(1));
     Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "a later call ran without the dropped call, has_context = true")]
+async fn dropped_nested_call_that_was_pipelined_is_not_skipped() {
+    for has_context in [false, true] {
+        let (client, host) = start_pair().await;
+        let length = RelayRef::new(&client, ()).drop_pipeline(host.service, has_context).await.unwrap();
+        assert_eq!(length, None, "a later call ran without the dropped call, has_context = {has_context}");
+    }
 }
 
 async fn gift_depends_on_a_held_nested_call_that_its_context_has_cancelled() -> Result<()> {
