@@ -11,7 +11,8 @@
   of any outgoing stream of the node, which would end the timeouts of a busy one.
 - **Failed:** Passing the progress on as new. A caller that stopped reading the echo of its own upload made two relays that wait for
   each other, and they renewed each other's timeouts for ever. The progress now keeps its time, less 200 ms at each relay.
-  A timer for every relay, with which 3,000 idle ones took 20% of a core. It now runs only while a relay waits for its receiver.
+  A timer for every relay, with which 3,000 idle ones took 20% of a core. It now runs only while a relay waits for its receiver, and
+  [once after a chunk](bug-paced-relay.md).
 - **Remains:** Nothing relates two tasks that pass the data through a channel of their own.
 - **Test:** `tests/api/relays.rs`; `crates/tercet-python/tests/test_relays.py`. `slow_reader_keeps_the_stream_behind_a_channel` is
   expected to fail.

@@ -103,6 +103,8 @@ pub(super) struct Relay {
     progress_at: Option<Time>,
     /// The stream waits for its source, so its receiver does not delay any read.
     pub(super) is_source_pending: bool,
+    /// The source has returned a chunk since the latest report, so it is not idle even while it is pending.
+    pub(super) has_new_chunk: bool,
 }
 
 impl Relay {
@@ -123,10 +125,10 @@ impl Relay {
     /// Makes the reports for the outgoing stream `id` that are due, and wakes `context` for the next ones.
     pub(super) fn poll_reports(&mut self, context: &mut Context<'_>, shared: &Arc<Shared>, id: StreamId) {
         let Activity { upstreams: UpstreamMap(upstreams), has_progress } = &mut self.activity;
-        while (*has_progress || !(upstreams.is_empty() || self.is_source_pending))
+        while (*has_progress || (!upstreams.is_empty() && (self.has_new_chunk || !self.is_source_pending)))
             && self.timer.get_or_insert_with(|| Box::pin(sleep(REPORT_INTERVAL))).as_mut().poll(context).is_ready()
         {
-            self.timer = None;
+            (self.timer, self.has_new_chunk) = (None, false);
             let progress_at = shared.update(|state| {
                 if std::mem::take(has_progress) {
                     state.endpoint.stream(id).record_source_progress();

@@ -124,6 +124,7 @@ impl Sender {
             match chunk {
                 Ok(Some(chunk)) => {
                     budget.record_operation(chunk.len());
+                    relay.has_new_chunk = true;
                     *unsent = if source.has_foreign_chunks() { releaser.wrap_chunk(shared, chunk) } else { chunk };
                 }
                 end => {

@@ -5,7 +5,7 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tercet::{ByteStream, MessageStream, Node};
 use tokio::io::AsyncWriteExt;
@@ -24,6 +24,8 @@ enum Relay {
     Expansion,
     /// A task passes the messages to a channel of the program.
     Channel,
+    /// It repeats the first message five times at this interval, and reads no other one meanwhile.
+    Paced(Duration),
 }
 
 #[tercet::interface]
@@ -64,6 +66,16 @@ trait JobList {
                     {}
                 });
                 MessageStream::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context)))
+            }
+            Relay::Paced(interval) => {
+                let mut repeat_counts = [5].into_iter();
+                MessageStream::from_stream(messages.flat_map(move |job| match repeat_counts.next() {
+                    Some(count) => {
+                        let delayed = stream::repeat(job).then(move |job| sleep(interval).map(|()| job));
+                        delayed.take(count).left_stream()
+                    }
+                    None => stream::iter([job]).right_stream(),
+                }))
             }
             Relay::Expansion => {
                 messages.next().await.unwrap().unwrap();
@@ -140,6 +152,14 @@ async fn slow_readers_keep_the_streams_behind_pipes() {
 #[tokio::test(start_paused = true)]
 async fn slow_reader_keeps_a_stream_that_is_relayed_from_inside_a_chunk() {
     assert_stream_survives(&[Relay::Expansion]).await;
+}
+
+/// The reader waits for each message, so every poll of the relay's sender ends with a pending source.
+#[tokio::test(start_paused = true)]
+async fn relay_that_produces_slowly_keeps_its_upstream() {
+    for interval_seconds in [7, 29] {
+        assert_stream_survives(&[Relay::Paced(Duration::from_secs(interval_seconds))]).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
