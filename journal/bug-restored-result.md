@@ -14,9 +14,7 @@ snapshot or a record of 0.2.0, or is removed while a shard with the older one is
 inode that the gateway can read is then that of a cluster in which the replacement was never written, and there the older result is the right answer.
 The manual has the operator delete such a shard's records. `new_client_does_not_return_the_record_of_a_snapshot` is expected to fail.
 
-On a file system without creation times, a copy that gets its old inode number also passes for the original: 6 of 100 did on ext4 with inodes of 128 bytes,
-as a model that reviewed the fix found. The inode's generation would tell them apart there, but was not tried: it needs an `ioctl` in unsafe code. Taking every
-record for a copy would turn the cache off on such a disk. The manual lists this case with the snapshots.
+For file systems without creation times, see [bug-restored-inode.md](bug-restored-inode.md).
 
 **Tests.** `replaced_record_does_not_return_when_every_shard_is_restored`, `copied_record_is_found_while_a_shard_has_the_original_or_after_another_write` and
 `client_that_has_seen_a_replacement_does_not_return_the_record_of_a_snapshot`.

@@ -12,7 +12,6 @@ needs one successful read (`actions_skip_the_cache_while_a_shard_answers_with_er
 
 **Cost.** Two `stat` calls for each operation. A shard whose directory is deleted fails searches, like one that is down.
 
-A list that names the `node.uri` on that disk, as those of `cluster` do, loses the file too. That is how an operator declares a shard lost, and no
-node can tell the two apart, so the shard leaves. The manual says to keep the lists elsewhere.
+For a list that names the `node.uri` on that disk, see [bug-cluster-unmounted-restart.md](bug-cluster-unmounted-restart.md).
 
 **Tests.** `shard_whose_directory_is_replaced_neither_denies_nor_confirms_files` and `shard_whose_directory_is_replaced_fails_its_health_check`.

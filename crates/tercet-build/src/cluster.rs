@@ -15,9 +15,10 @@ use rustix::process::{Signal, kill_process};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::{Child, Command},
+    task::spawn_blocking,
 };
 
-use crate::{command::read_pid, print_line, role::URI_FILE};
+use crate::{command::read_pid, mount::Mount, print_line, role::URI_FILE};
 
 /// The file in a node's directory that holds the ID of its process.
 const PID_FILE: &str = "node.pid";
@@ -89,6 +90,8 @@ pub fn list_uri_files(processes: &[Process]) -> Vec<PathBuf> {
 pub struct Process {
     command: Command,
     directory: PathBuf,
+    /// The mount of `directory` at the latest start.
+    mount: Mount,
     child: Child,
 }
 
@@ -98,17 +101,25 @@ impl Process {
         Ok(kill_process(read_pid(&self.child).context("the process has ended")?, signal)?)
     }
 
-    /// Waits until the process has ended, and starts it again.
+    /// Waits until the process has ended, and starts it again. It fails while the node's disk is unmounted.
     pub async fn restart(&mut self) -> Result<()> {
         self.child.wait().await?;
-        self.child = spawn_node(&mut self.command, &self.directory).await?;
+        // A process in the empty mount point would be a new node, which replaces this one in the lists.
+        let (mount, uri_file) = (self.mount, self.directory.join(URI_FILE));
+        ensure!(
+            !spawn_blocking(move || mount.is_file_unmounted(&uri_file)).await?,
+            "the disk of {:?} is unmounted; mount it again, or restart the cluster to start a new node there",
+            self.directory
+        );
+        (self.child, self.mount) = spawn_node(&mut self.command, &self.directory).await?;
         Ok(())
     }
 
     async fn start(mut command: Command, directory: PathBuf) -> Result<Self> {
         // In a group of its own, the process does not get the terminal's SIGINT, so `Cluster::stop` decides the order.
         command.stdin(Stdio::null()).stdout(Stdio::piped()).process_group(0).kill_on_drop(true);
-        Ok(Self { child: spawn_node(&mut command, &directory).await?, command, directory })
+        let (child, mount) = spawn_node(&mut command, &directory).await?;
+        Ok(Self { command, directory, mount, child })
     }
 
     async fn keep_running(&mut self) -> Infallible {
@@ -134,16 +145,18 @@ impl Process {
     }
 }
 
-/// Starts `command`, and waits for the line that a node prints once it serves.
-async fn spawn_node(command: &mut Command, directory: &Path) -> Result<Child> {
+/// Starts `command`, and waits for the line that a node prints once it serves. Also returns the mount of `directory`.
+async fn spawn_node(command: &mut Command, directory: &Path) -> Result<(Child, Mount)> {
     let mut child = command.spawn().context("cannot start a process")?;
     let mut output = BufReader::new(child.stdout.take().expect("standard output is a pipe")).lines();
     output.next_line().await?.with_context(|| format!("the node in {directory:?} failed to start"))?;
+    let uri_file = directory.join(URI_FILE);
+    let mount = spawn_blocking(move || Mount::find_for_file(&uri_file)).await?;
     // A shard on a full or read-only disk still serves its blobs.
     if let Err(error) =
         tokio::fs::write(directory.join(PID_FILE), format!("{}\n", child.id().unwrap_or_default())).await
     {
         tracing::warn!(?directory, %error, "cannot write {PID_FILE}");
     }
-    Ok(child)
+    Ok((child, mount))
 }

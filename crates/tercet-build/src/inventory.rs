@@ -94,6 +94,11 @@ impl Subscribers {
         let subscribers = self.prune_entries().clone();
         let recipients = subscribers.iter().filter(|subscriber| subscriber.is_misplaced(hash));
         join_all(recipients.map(|subscriber| subscriber.send_fingerprint(compute_fingerprint(hash)))).await;
+        self.wait_for_previous_leases().await;
+    }
+
+    /// Returns once no client relies on the reports of the shard's previous process.
+    pub async fn wait_for_previous_leases(&self) {
         if Instant::now() < self.previous_lease_end {
             sleep_until(self.previous_lease_end).await;
         }

@@ -17,6 +17,7 @@ mod command;
 mod digest;
 mod disk;
 mod error;
+mod file_id;
 #[cfg(feature = "gateway")]
 pub mod gateway;
 mod history;
@@ -26,6 +27,7 @@ mod job;
 mod job_directory;
 mod lease;
 mod member;
+mod mount;
 mod placement;
 mod record;
 mod resources;

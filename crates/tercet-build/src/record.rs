@@ -3,18 +3,13 @@
 //! The file holds [`MAGIC`], a BLAKE3 checksum, the version in little-endian order, its own [`FileId`], and the content.
 //! Releases 0.1.0 and 0.2.0 stored only the content.
 
-use std::{fs::File, io, os::unix::fs::MetadataExt, time::SystemTime};
-
 use serde::{Deserialize, Serialize};
 use tercet::Bytes;
 
-use crate::Digest;
+use crate::{Digest, file_id::FileId};
 
 /// No Protocol Buffers message starts with a zero byte, so no earlier release's file does.
 const MAGIC: &[u8; 16] = b"\0tercet record 2";
-
-/// A file's inode number and creation time. A rename preserves them, and a copy does not.
-pub(crate) type FileId = [u8; 16];
 
 /// A value that a later one can replace.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,13 +70,6 @@ impl RecordCopy {
             Self::Absent | Self::Damaged => None,
         }
     }
-}
-
-/// Returns the ID of `file`. Not every file system has creation times.
-pub(crate) fn read_file_id(file: &File) -> io::Result<FileId> {
-    let metadata = file.metadata()?;
-    let creation_time = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-    Ok((creation_time.unwrap_or_default().as_nanos() << 64 | u128::from(metadata.ino())).to_le_bytes())
 }
 
 fn compute_checksum(key: Digest, body: &[u8]) -> [u8; 32] {

@@ -107,22 +107,25 @@ impl Role {
         match self {
             Self::Shard(options) => {
                 options
-                    .serve_object(|node| {
+                    .serve_object(async |node| {
                         record_shard();
                         let shard = DiskShard::open(&options.directory)?;
                         shard.spawn_disk_monitor(node.clone());
+                        shard.wait_for_previous_leases().await;
                         Ok(ShardRef::new(node, shard))
                     })
                     .await
             }
             Self::Worker { options, slots } => {
                 let directory = options.directory.join("tercet-jobs");
-                options.serve_object(|node| Ok(WorkerRef::new(node, CommandWorker::open(&directory, slots)?))).await
+                options
+                    .serve_object(async |node| Ok(WorkerRef::new(node, CommandWorker::open(&directory, slots)?)))
+                    .await
             }
             Self::Supervisor => supervise_command().await,
             Self::Scheduler { options, shards, workers } => {
                 options
-                    .serve_object(|node| {
+                    .serve_object(async |node| {
                         Ok(SchedulerRef::new(
                             node,
                             LeastLoadScheduler::new(watch_members(node, shards)?, watch_members(node, workers)?),
@@ -150,14 +153,14 @@ impl Role {
 }
 
 impl NodeOptions {
-    async fn serve_object<R: Remote>(&self, host_object: impl FnOnce(&Node) -> Result<R>) -> Result<()> {
+    async fn serve_object<R: Remote>(&self, host_object: impl AsyncFnOnce(&Node) -> Result<R>) -> Result<()> {
         let directory = &self.directory;
         if self.exit_with_parent {
             set_parent_process_death_signal(Some(Signal::KILL))?;
         }
         let _lock = lock_directory(directory).await.with_context(|| format!("cannot create and lock {directory:?}"))?;
         let (termination, node) = (watch_termination()?, self.start_node().await?);
-        update_uri_file(&node.publish("build", &host_object(&node)?)?, &directory.join(URI_FILE))?;
+        update_uri_file(&node.publish("build", &host_object(&node).await?)?, &directory.join(URI_FILE))?;
         update_uri_file(&node.publish_administration("administration")?, &directory.join(ADMINISTRATION_URI_FILE))?;
         print_line(format_args!("serving {:?}", directory.join(URI_FILE)));
         termination.await;

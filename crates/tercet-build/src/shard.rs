@@ -96,6 +96,11 @@ impl DiskShard {
         Ok(Self { subscribers: Subscribers::new(&store), store, jobs: Mutex::default(), retention_budget })
     }
 
+    /// Returns once each client finds the files that were copied into the directory before [`Self::open`].
+    pub async fn wait_for_previous_leases(&self) {
+        self.subscribers.wait_for_previous_leases().await
+    }
+
     /// Starts a task that fails the health check of `node` while the disk cannot store blobs.
     pub fn spawn_disk_monitor(&self, node: Node) {
         tokio::spawn(self.store.clone().report_health(node));

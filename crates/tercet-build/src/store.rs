@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     BuildError, Digest, HashFunction, Record, RecordCopy, Result,
     disk::{DiskState, OpenDirectory, ReadMonitor, check_disk, describe_stall, monitor_disk},
-    record::read_file_id,
+    file_id::read_file_id,
     run_blocking,
 };
 

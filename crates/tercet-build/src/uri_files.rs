@@ -12,13 +12,14 @@ use futures_util::stream;
 use tercet::{Node, Remote, ReplicaSet, Uri};
 use tokio::sync::watch;
 
-use crate::{lease::Lease, placement::SHARD_JOIN_DELAY};
+use crate::{lease::Lease, mount::Mount, placement::SHARD_JOIN_DELAY};
 
 /// The URI for `tercet top` and `tercet health`.
 pub const ADMINISTRATION_URI_FILE: &str = "administration.uri";
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
-type UrisByFile = BTreeMap<PathBuf, Uri>;
+/// The last URI that each file held, and the mount of its directory then.
+type UrisByFile = BTreeMap<PathBuf, (Uri, Mount)>;
 
 /// Reads the URI in each of `paths`, or for a directory, in each of its `*.uri` files. It fails if there is none.
 pub fn load_uris(paths: &[PathBuf]) -> Result<Vec<Uri>> {
@@ -35,9 +36,9 @@ pub fn watch_list<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<(Replic
     let lease = Lease::start(SHARD_JOIN_DELAY);
     let (lease_sender, lease_receiver) = watch::channel(lease);
     let files = expand_directories(&paths)?.into_iter();
-    let uris = files.map(|file| Ok((file.clone(), load_uri(&file)?))).collect::<Result<_>>()?;
+    let uris = files.map(|file| Ok((file.clone(), load_entry(&file)?))).collect::<Result<_>>()?;
     check_conflicts(&uris)?;
-    let members = ReplicaSet::new(node, uris.values().cloned());
+    let members = ReplicaSet::new(node, list_uris(&uris));
     members.follow_uris(stream::unfold(
         (paths, uris, lease, lease_sender),
         |(paths, mut uris, lease, lease_sender)| async move {
@@ -48,7 +49,7 @@ pub fn watch_list<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<(Replic
             let reload = tokio::task::spawn_blocking(move || {
                 let is_complete = reload_uris(&paths, &mut uris).inspect_err(warn_of_error).unwrap_or(false);
                 let lease = if is_complete { new_lease } else { lease };
-                (uris.values().cloned().collect(), (paths, uris, lease, lease_sender))
+                (list_uris(&uris), (paths, uris, lease, lease_sender))
             });
             reload.await.ok()
         },
@@ -56,19 +57,32 @@ pub fn watch_list<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<(Replic
     Ok((members, lease_receiver))
 }
 
-/// Updates `uris`, the last URI that each file in `paths` held. One unreadable file does not affect the others.
+fn list_uris(uris: &UrisByFile) -> Vec<Uri> {
+    uris.values().map(|(uri, _)| uri.clone()).collect()
+}
+
+/// Updates `uris` from the files in `paths`. One unreadable file does not affect the others.
 ///
-/// Returns false if a new file, which other nodes may have loaded, is unreadable.
+/// Returns false if a new file, which other nodes may have loaded, is unreadable or can be in an unmounted directory.
 fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<bool> {
     let (mut files, mut is_complete) = (BTreeSet::from_iter(expand_directories(paths)?), true);
     // A directory that has disappeared is taken for a file. Its members stay.
     let directories = BTreeSet::from_iter(uris.keys().filter_map(|file| file.parent()).map(Path::to_owned));
     files.retain(|file| directories.contains(file) || !matches!(file.try_exists(), Ok(false)));
+    // A listed directory that has other files is mounted, if perhaps anew.
+    let used_directories = BTreeSet::from_iter(files.iter().filter_map(|file| file.parent()).map(Path::to_owned));
+    for (file, (_, mount)) in &*uris {
+        let is_in_used_directory = file.parent().is_some_and(|parent| used_directories.contains(parent));
+        if !is_in_used_directory && mount.is_file_unmounted(file) {
+            is_complete &= paths.contains(file);
+            files.insert(file.clone());
+        }
+    }
     ensure!(!files.is_empty(), "there is no URI file in {paths:?}");
     uris.retain(|file, _| files.contains(file) || file.parent().is_some_and(|parent| files.contains(parent)));
     for file in files {
-        match load_uri(&file) {
-            Ok(uri) => _ = uris.insert(file, uri),
+        match load_entry(&file) {
+            Ok(entry) => _ = uris.insert(file, entry),
             Err(error) => {
                 let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
                 is_complete &=
@@ -88,11 +102,17 @@ fn warn_of_error(error: &anyhow::Error) {
 /// A set uses only one URI of a node, so one of two different ones is a mistake.
 fn check_conflicts(uris: &UrisByFile) -> Result<()> {
     let mut files_by_id = HashMap::new();
-    for (file, uri) in uris {
+    for (file, (uri, _)) in uris {
         let other_file = *files_by_id.entry(uri.node_id()).or_insert(file);
-        ensure!(uris[other_file] == *uri, "{other_file:?} and {file:?} hold different URIs of one node");
+        ensure!(uris[other_file].0 == *uri, "{other_file:?} and {file:?} hold different URIs of one node");
     }
     Ok(())
+}
+
+fn load_entry(path: &Path) -> Result<(Uri, Mount)> {
+    // After the read, the disk could already be unmounted.
+    let mount = Mount::find_for_file(path);
+    Ok((load_uri(path)?, mount))
 }
 
 fn load_uri(path: &Path) -> Result<Uri> {

@@ -86,6 +86,12 @@ pub fn limit_node(directory: &Path, resource: Resource, limit: u64) {
     prlimit(pid, resource, Rlimit { current: Some(limit), maximum: Some(limit) }).unwrap();
 }
 
+/// Some containers and distributions forbid them.
+pub fn has_user_namespaces() -> bool {
+    let status = std::process::Command::new("unshare").args(["--map-root-user", "--mount", "true"]).status();
+    status.is_ok_and(|status| status.success())
+}
+
 pub fn hash_text(text: &str) -> Digest {
     Digest::hash_bytes(HashFunction::Sha256, text.as_bytes())
 }

@@ -437,6 +437,27 @@ async fn shard_confirms_no_misplaced_file_during_the_lease_of_a_silent_subscribe
     }
 }
 
+/// Until that lease ends, a client that has not noticed the restart does not ask for files that were copied in.
+#[tokio::test]
+async fn restarted_shard_serves_only_after_the_leases_of_its_previous_process() {
+    let Fixture { cluster, .. } = &mut Fixture::start_shards(4).await;
+    let (uris, node) = (load_shard_uris(cluster), Node::builder().start().await.unwrap());
+    let shard: ShardRef = node.connect(&uris[0]).await.unwrap();
+    let subscription = shard.subscribe(uris.iter().map(Uri::node_id).collect()).await.unwrap();
+    let lease_end = Instant::now() + subscription.read_fingerprints().await.unwrap().unwrap().lease_duration;
+    cluster.shards[0].send_signal(Signal::KILL).unwrap();
+    let connect_again = async {
+        let other_node = Node::builder().start().await.unwrap();
+        while other_node.connect::<ShardRef>(&uris[0]).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        Instant::now()
+    };
+    let restart = cluster.shards[0].restart().map(|result| result.map(|()| Instant::now()).unwrap());
+    let (start_time, connection_time) = tokio::join!(restart, connect_again);
+    assert!(start_time >= lease_end && connection_time >= lease_end, "the shard serves during an earlier lease");
+}
+
 #[tokio::test]
 async fn client_that_starts_confirms_nothing_at_first() {
     let Fixture { client, cluster, .. } = &Fixture::start().await;

@@ -247,12 +247,6 @@ async fn job_that_is_interrupted_three_times_runs_alone() {
     });
 }
 
-/// Some containers and distributions forbid them.
-fn has_user_namespaces() -> bool {
-    let status = std::process::Command::new("unshare").args(["--map-root-user", "--mount", "true"]).status();
-    status.is_ok_and(|status| status.success())
-}
-
 /// Returns the command of a node. A worker starts through `script`, which gets its command line as `"$@"`.
 fn wrap_worker(role: &str, script: &str) -> Command {
     if role != "worker" {
