@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use data_encoding::BASE64;
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::{FutureExt, try_join, try_join_all};
 use tercet::{NodeId, Remote, Value};
 
 use crate::destination::Destination;
@@ -46,8 +46,11 @@ pub async fn export_result(
         .map(|(value, destination)| export_stream(value, destination, &transfers));
     // An object ID stays true although its reference may break during the transfers.
     let ids = references.extract_if(.., |_| recipient.is_none()).map(|value| export_reference(value, None));
-    let has_final_error = try_join(try_join_all(downloads), try_join_all(ids)).await?.0.contains(&true);
+    let (final_errors, id_result) = try_join(try_join_all(downloads), try_join_all(ids).map(Ok)).await?;
+    let has_final_error = final_errors.contains(&true);
     let uploads = transfers.wait_for_uploads().await;
+    // A broken reference does not end the transfers.
+    id_result?;
     // A certificate expires, so it is issued last.
     try_join_all(references.into_iter().map(|value| export_reference(value, recipient))).await?;
     match destinations.next() {

@@ -27,6 +27,7 @@ pub trait Service {
     async fn wait_for_total(&self, total: u64) -> u64;
     /// Like `fork_and_count`, but revokes the fork after 2 s, and then adds 1.
     async fn lend_fork(&self, data: ByteStream) -> ServiceRef;
+    async fn echo_beside_revoked_fork(&self, data: ByteStream) -> (ByteStream, ServiceRef);
     async fn echo(&self, value: Value) -> Value;
     async fn echo_stream(&self, data: ByteStream) -> ByteStream;
     async fn count_in_background(&self, data: ByteStream);
@@ -81,6 +82,12 @@ impl Service for Server {
             total.fetch_add(1, Ordering::SeqCst);
         });
         fork
+    }
+
+    async fn echo_beside_revoked_fork(&self, data: ByteStream) -> (ByteStream, ServiceRef) {
+        let (fork, revoker) = self.fork(1).await.unwrap().revocable();
+        revoker.revoke().await.unwrap();
+        (ByteStream::from_stream(data), fork)
     }
 
     async fn wait_for_total(&self, total: u64) -> u64 {

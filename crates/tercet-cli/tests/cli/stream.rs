@@ -119,6 +119,14 @@ fn print_a_reference_that_breaks_during_the_transfers_of_its_call() {
 }
 
 #[test]
+fn complete_a_download_beside_a_broken_reference() {
+    let fixture = Fixture::start();
+    call_with_slow_upload(&fixture, "echo_beside_revoked_fork", 10, &["--output=copy.txt"])
+        .expect_failure(5, "revoked");
+    assert_eq!(fixture.read_file("copy.txt"), "x".repeat(10));
+}
+
+#[test]
 fn start_the_timeout_of_the_second_call_after_the_large_arguments_of_the_first() {
     let (fixture, proxy) = (Fixture::start(), TcpListener::bind("127.0.0.1:0").unwrap());
     let (address, proxy_address) = (fixture.node.addresses()[0].to_string(), proxy.local_addr().unwrap().to_string());
