@@ -49,9 +49,13 @@ pub fn read_failure_counts() -> Vec<u64> {
         // The format is `ID:CONTROLLERS:PATH`. Version 2 has no controllers there, and version 1 a mount for each.
         let [_, controllers @ ("" | "pids"), path] = Vec::from_iter(line.splitn(3, ':'))[..] else { continue };
         let mount_point = Path::new("/sys/fs/cgroup").join(controllers);
-        for group in Path::new(path.trim_start_matches('/')).ancestors() {
-            counters
-                .extend(GROUP_COUNTERS.map(|(file_name, prefix)| (mount_point.join(group).join(file_name), prefix)));
+        for (level, group) in Path::new(path.trim_start_matches('/')).ancestors().enumerate() {
+            for (file_name, prefix) in GROUP_COUNTERS {
+                let path = mount_point.join(group).join(file_name);
+                // Where a local count exists, the other includes the limits of all descendants, such as other services.
+                let local_path = Some(path.with_extension("events.local")).filter(|path| level > 0 && path.exists());
+                counters.push((local_path.unwrap_or(path), prefix));
+            }
         }
     }
     let read_count = |(path, prefix)| {

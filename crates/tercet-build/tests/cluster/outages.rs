@@ -1,6 +1,13 @@
 //! An error is not absence, and one node's failure costs only that node.
 
-use std::{fs, net::TcpListener, os::unix::fs::MetadataExt, path::Path, process::Stdio, time::Duration};
+use std::{
+    fs,
+    net::TcpListener,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
@@ -295,13 +302,8 @@ async fn cluster_and_shard_run_with_their_output_on_a_full_disk() {
 
 #[tokio::test]
 async fn client_neither_denies_nor_confirms_files_while_its_list_is_out_of_date() {
-    let (Fixture { cluster, directory, .. }, node) =
-        (&Fixture::start_shards(2).await, Node::builder().start().await.unwrap());
-    let (uri_directory, uri_files) = (directory.path().join("uris"), list_uri_files(&cluster.shards));
-    fs::create_dir(&uri_directory).unwrap();
-    fs::copy(&uri_files[0], uri_directory.join("first.uri")).unwrap();
-    let client =
-        Client::watch_lists(&node, vec![uri_directory.clone()], list_uri_files(&cluster.schedulers)).await.unwrap();
+    let fixture @ Fixture { cluster, directory, .. } = &Fixture::start_shards(2).await;
+    let ((client, uri_directory), uri_files) = (watch_first_shard(fixture).await, list_uri_files(&cluster.shards));
     // Reading a FIFO blocks until its writer closes it, which pauses the updates of the list.
     let (fifo_path, blocking_path) = (directory.path().join("fifo"), uri_directory.join("blocking.uri"));
     let writer = create_fifo(&fifo_path);
@@ -332,14 +334,9 @@ fn create_fifo(path: &Path) -> fs::File {
 
 #[tokio::test]
 async fn client_reports_no_miss_while_it_cannot_read_its_list() {
-    let (Fixture { cluster, directory, .. }, node) =
-        (&Fixture::start_shards(2).await, Node::builder().start().await.unwrap());
-    let ([uri_directory, moved_directory], uri_files) =
-        (["uris", "moved"].map(|name| directory.path().join(name)), list_uri_files(&cluster.shards));
-    fs::create_dir(&uri_directory).unwrap();
-    fs::copy(&uri_files[0], uri_directory.join("first.uri")).unwrap();
-    let client =
-        Client::watch_lists(&node, vec![uri_directory.clone()], list_uri_files(&cluster.schedulers)).await.unwrap();
+    let fixture @ Fixture { cluster, directory, .. } = &Fixture::start_shards(2).await;
+    let ((client, uri_directory), uri_files) = (watch_first_shard(fixture).await, list_uri_files(&cluster.shards));
+    let moved_directory = directory.path().join("moved");
     fs::rename(&uri_directory, &moved_directory).unwrap();
     fs::copy(&uri_files[1], moved_directory.join("second.uri")).unwrap();
     // No client can load these, so they must not delay a miss.
@@ -353,4 +350,71 @@ async fn client_reports_no_miss_while_it_cannot_read_its_list() {
         fs::rename(moved_directory, uri_directory).unwrap();
     });
     assert_eq!(Vec::from_iter(blobs.unwrap().into_keys()), digests[..1]);
+}
+
+/// Returns a client whose list is the directory `uris`, with only the first shard.
+async fn watch_first_shard(Fixture { cluster, directory, .. }: &Fixture) -> (Client, PathBuf) {
+    let (node, uri_directory) = (Node::builder().start().await.unwrap(), directory.path().join("uris"));
+    fs::create_dir(&uri_directory).unwrap();
+    fs::copy(&list_uri_files(&cluster.shards)[0], uri_directory.join("first.uri")).unwrap();
+    let client = Client::watch_lists(&node, vec![uri_directory.clone()], list_uri_files(&cluster.schedulers));
+    (client.await.unwrap(), uri_directory)
+}
+
+#[tokio::test]
+async fn client_reports_no_miss_while_it_cannot_read_a_new_uri_file() {
+    let fixture = &Fixture::start_shards(2).await;
+    let (client, uri_directory) = watch_first_shard(fixture).await;
+    // A link to itself cannot be read, also by root.
+    let path = uri_directory.join("second.uri");
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    upload_input(&connect_to_shards(&fixture.cluster, 1..2).await, "input", "content").await;
+    let digests = [hash_text("content")];
+    let (blobs, ()) = tokio::join!(client.find_blobs(&digests), async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        fs::rename(&list_uri_files(&fixture.cluster.shards)[1], path).unwrap();
+    });
+    assert_eq!(blobs.unwrap().len(), 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a slow list stops every write")]
+async fn client_confirms_a_write_although_each_reading_of_its_list_takes_over_two_seconds() {
+    const PERIOD: Duration = Duration::from_secs(10);
+    let fixture = &Fixture::start().await;
+    let (client, uri_directory) = watch_first_shard(fixture).await;
+    let (fifo_path, slow_path) = (fixture.directory.path().join("fifo"), uri_directory.join("slow.uri"));
+    // Each reading ends when the FIFO that it has opened is replaced.
+    let mut writers = Vec::new();
+    let replace_fifos = async {
+        loop {
+            let writer = create_fifo(&fifo_path);
+            fs::rename(&fifo_path, &slow_path).unwrap();
+            writers = vec![writer];
+            tokio::time::sleep(PERIOD).await;
+        }
+    };
+    let upload = async {
+        tokio::time::sleep(PERIOD).await;
+        client.upload_bytes(hash_text("content"), "content".into()).await
+    };
+    let result = tokio::select! { result = upload => result, never = replace_fifos => never };
+    fs::remove_file(slow_path).unwrap();
+    drop(writers);
+    assert!(result.is_ok(), "a slow list stops every write");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the command has killed a sixth worker")]
+async fn command_that_kills_its_worker_starts_at_most_five_times() {
+    let Fixture { client, cluster, directory } = &mut Fixture::start().await;
+    let log = directory.path().join("starts");
+    let script = format!("echo >> {log:?}; until kill -9 $(cat ../../../node.pid); do sleep 0.1; done; sleep 90");
+    let (job, count_starts) = (create_job(&script, Vec::new(), &[]), || fs::read(&log).unwrap_or_default().len());
+    tokio::select! {
+        _ = client.execute_job(&job) => {}
+        () = wait_until(|| count_starts() > 5) => {}
+        never = cluster.supervise_processes() => match never {},
+    }
+    assert!(count_starts() <= 5, "the command has killed a sixth worker");
 }

@@ -266,6 +266,8 @@ async fn command_runs_again_if_the_kernel_counts_a_failure_meanwhile() {
         echo oom_kill 0 > vmstat; mount --bind vmstat /proc/vmstat
         echo max 0 | tee slice/pids.events slice/service/pids.events > pids/service/pids.events
         printf "max 0\noom 0\n" > slice/memory.events
+        echo max 0 > pids.events; echo oom 0 > memory.events; cp pids.events pids.events.local; cp memory.events memory.events.local
+        cp pids.events.local slice/service
         exec "$@"' sh "$@""#;
     if !has_user_namespaces() {
         return eprintln!("skipped: this user cannot create a user namespace");
@@ -280,6 +282,11 @@ async fn command_runs_again_if_the_kernel_counts_a_failure_meanwhile() {
         ("slice/pids.events", "max 1", 2),
         ("slice/service/pids.events", "max 1", 2),
         ("pids/service/pids.events", "max 1", 2),
+        // An ancestor that has a local count includes the limits of other descendants in its total.
+        ("pids.events", "max 1", 1),
+        ("memory.events", "oom 1", 1),
+        ("pids.events.local", "max 1", 2),
+        ("memory.events.local", "oom 1", 2),
     ];
     for (index, (path, content, attempt_count)) in cases.into_iter().enumerate() {
         let marker = directory.path().join(format!("first-{index}"));
