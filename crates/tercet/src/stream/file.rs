@@ -2,7 +2,7 @@
 
 use std::fs::{File, Metadata};
 use std::future::poll_fn;
-use std::io::{self, Seek, Write};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileTypeExt;
 use std::panic::catch_unwind;
 use std::path::Path;
@@ -33,6 +33,8 @@ pub(crate) struct FileReader {
     file: Arc<File>,
     pub(super) expected_length: Option<u64>,
     is_regular: bool,
+    /// Where to read next, in a regular file with a length. Its own position can be shared with other descriptors.
+    offset: Option<u64>,
     /// Present for a regular file, until its end is read.
     check: Option<FileCheck>,
     allocator: BufferAllocator,
@@ -51,6 +53,8 @@ impl FileReader {
         Self {
             expected_length: start.and_then(|(metadata, offset)| metadata.len().checked_sub(offset)),
             is_regular: metadata.is_some(),
+            // A virtual file of length 0 may ignore offsets.
+            offset: start.and_then(|(metadata, offset)| (metadata.len() > 0).then_some(offset)),
             check: start.map(|(metadata, offset)| FileCheck::new(&file, metadata, offset, SystemTime::now())),
             file: Arc::new(file),
             allocator: BufferAllocator::default(),
@@ -66,12 +70,28 @@ impl FileReader {
         // A file under /proc/sys has the length 0, and ends after its first read however short that was.
         let max_length = if self.expected_length == Some(0) { max_length.max(MIN_READ_BYTES) } else { max_length };
         let chunk = if self.end_check.is_some() { Bytes::new() } else { ready!(self.poll_chunk(context, max_length))? };
+        if self.end_check.is_none() {
+            self.advance_offset(chunk.len())?;
+        }
         if chunk.is_empty() {
             ready!(self.poll_end(context))?;
         } else if let Some(check) = &mut self.check {
             check.record_chunk(&chunk);
         }
         Poll::Ready(Ok(chunk))
+    }
+
+    /// Moves the file's position as a read would. If it is shared, the other user can have started at a wrong one.
+    fn advance_offset(&mut self, length: usize) -> io::Result<()> {
+        let Some(offset) = &mut self.offset else { return Ok(()) };
+        *offset += length as u64;
+        match (&*self.file).seek(SeekFrom::Current(length as i64))? {
+            position if position == *offset => Ok(()),
+            position => Err(io::Error::other(format!(
+                "the file's position is {position} instead of {offset}, so a clone of its descriptor is in use; \
+                open the file for each stream"
+            ))),
+        }
     }
 
     /// Fails if the file has changed other than by an append. The length of an unchanged file can be false.
@@ -95,9 +115,12 @@ impl FileReader {
                 if let Some(length) = self.try_read(buffer.as_mut()) {
                     return Poll::Ready(Ok(self.allocator.create_chunk(buffer, length)));
                 }
-                let file = self.file.clone();
+                let (file, offset) = (self.file.clone(), self.offset);
                 self.read.insert(spawn_job(move || {
-                    let length = rustix::io::retry_on_intr(|| rustix::io::read(&file, buffer.as_mut()))?;
+                    let length = rustix::io::retry_on_intr(|| match offset {
+                        Some(offset) => rustix::io::pread(&file, buffer.as_mut(), offset),
+                        None => rustix::io::read(&file, buffer.as_mut()),
+                    })?;
                     Ok((buffer, length))
                 })?)
             }
@@ -130,9 +153,12 @@ impl FileReader {
     }
 
     fn try_read(&mut self, buffer: &mut [u8]) -> Option<usize> {
-        match self.supports_cached_reads.then(|| read_cached_bytes(&self.file, buffer))? {
+        match self.supports_cached_reads.then(|| read_cached_bytes(&self.file, buffer, self.offset))? {
             // Linux 5.9 and 5.10 can return no bytes before the end of the file.
-            Ok(0) => (self.file.stream_position().ok()? == self.file.metadata().ok()?.len()).then_some(0),
+            Ok(0) => {
+                let offset = self.offset.or_else(|| self.file.stream_position().ok())?;
+                (offset == self.file.metadata().ok()?.len()).then_some(0)
+            }
             Ok(length) => Some(length),
             Err(error) => {
                 self.supports_cached_reads = error.kind() == io::ErrorKind::WouldBlock;
@@ -144,14 +170,14 @@ impl FileReader {
 
 /// Reads from the page cache on the calling thread, whose CPU cache then holds the bytes for their encryption.
 #[cfg(target_os = "linux")]
-fn read_cached_bytes(file: &File, buffer: &mut [u8]) -> io::Result<usize> {
+fn read_cached_bytes(file: &File, buffer: &mut [u8], offset: Option<u64>) -> io::Result<usize> {
     use rustix::io::{ReadWriteFlags, preadv2};
     const CURRENT_POSITION: u64 = u64::MAX;
-    Ok(preadv2(file, &mut [io::IoSliceMut::new(buffer)], CURRENT_POSITION, ReadWriteFlags::NOWAIT)?)
+    Ok(preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset.unwrap_or(CURRENT_POSITION), ReadWriteFlags::NOWAIT)?)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn read_cached_bytes(_: &File, _: &mut [u8]) -> io::Result<usize> {
+fn read_cached_bytes(_: &File, _: &mut [u8], _: Option<u64>) -> io::Result<usize> {
     Err(io::ErrorKind::Unsupported.into())
 }
 

@@ -1,7 +1,7 @@
 //! Streams from and to files, when the file changes or the operation fails or is dropped.
 
 use std::fs::{self, File, Permissions};
-use std::io::{Seek, Write};
+use std::io::{Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown, symlink};
 use std::path::Path;
@@ -233,6 +233,33 @@ async fn file_that_is_rewritten_while_it_is_read_fails_its_stream() -> Result<()
         stream.chunk().await?;
         fs::write(&file, [vec![1; unchanged_length], vec![2; new_length - unchanged_length]].concat())?;
         assert_contains(read_to_end(stream).await.map(drop).unwrap_err(), "rewritten");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn stream_fails_if_a_clone_of_its_file_moves_the_position() -> Result<()> {
+    let (mut file, data) = (tempfile::tempfile()?, generate_bytes(2_500_000));
+    file.write_all(&data)?;
+    for (start, read_length, position) in [(0, 1, 0), (0, 1, 2_000_000), (0, 1, 2_500_000), (2_500_000, 0, 0)] {
+        file.seek(SeekFrom::Start(start))?;
+        let mut stream = ByteStream::from_file(file.try_clone()?);
+        if read_length > 0 {
+            stream.read_exact(&mut vec![0; read_length]).await?;
+        }
+        file.seek(SeekFrom::Start(position))?;
+        assert_contains(read_to_end(stream).await.map(|data| data.len()).unwrap_err(), "position");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn stream_of_a_cloned_file_continues_where_the_previous_one_ended() -> Result<()> {
+    let mut log = tempfile::NamedTempFile::new()?;
+    let file = File::open(&log)?;
+    for length in [0, 100, 2_500_000, 0, 7] {
+        log.write_all(&generate_bytes(length))?;
+        assert!(read_to_end(ByteStream::from_file(file.try_clone()?)).await? == generate_bytes(length), "{length}");
     }
     Ok(())
 }
