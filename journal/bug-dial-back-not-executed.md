@@ -7,4 +7,5 @@ message, and crashed. Both ended as `NotExecuted(NoUsableAddress)`.
 
 **Fix.** A handshake that has sealed its first message fails as `PortClosed`, so the calls in that message are `OutcomeUnknown`.
 
-**Test.** `report_no_call_as_unexecuted_that_a_dialled_back_connection_has_carried`
+**Test.** `prove_nothing_by_a_lack_of_addresses_once_a_dial_back_can_have_carried_the_first_message`. The seed itself no longer reaches
+that state.

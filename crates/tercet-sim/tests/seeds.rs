@@ -52,15 +52,7 @@ fn seed_reproduces_its_trace() {
     }
 }
 
-/// The host runs a first message that it has received on a connection of its own dial, and crashes.
 #[test]
-fn report_no_call_as_unexecuted_that_a_dialled_back_connection_has_carried() {
-    tercet_sim::run_seed(3_483_347).unwrap();
-}
-
-/// A known issue (`journal/bug-skipped-call-of-slow-clock.md`).
-#[test]
-#[should_panic(expected = "skipped before their deadlines")]
 fn skip_no_call_before_its_deadline_at_a_paused_host() {
     tercet_sim::run_seed(7_061_126).unwrap();
 }

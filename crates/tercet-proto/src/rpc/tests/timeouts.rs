@@ -256,6 +256,42 @@ fn start_no_call_that_has_expired_late_in_the_hosts_pause() {
     assert_eq!([29, 31].map(|seconds| starts_after_unmeasured_pause(seconds * SECOND, false)), [true, false]);
 }
 
+/// Sends an awaited call and a detached one to a paused host, and closes the caller after `caller_delay` on its own
+/// clock. Returns the payloads of the calls that start after `pause`.
+fn list_starts_after_unmeasured_pause(pause: Duration, caller_delay: Duration) -> Vec<u8> {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let [awaited, detached] = [0, 1].map(|index| network.start_call(reference, create_call(vec![index])));
+    let (start, caller) = (network.now, &mut network.endpoints[CALLER]);
+    caller.call(awaited).mark_awaited();
+    caller.call(detached).detach();
+    let mut datagrams = take_datagrams(caller);
+    caller.set_time(start + caller_delay);
+    caller.handle_timeout();
+    datagrams.extend(take_datagrams(caller));
+    caller.close();
+    for delay in [Duration::ZERO, 2 * SECOND] {
+        caller.set_time(start + caller_delay + delay);
+        caller.handle_timeout();
+        datagrams.extend(take_datagrams(caller));
+    }
+    network.isolated = Some(CALLER);
+    network.set_time(start + pause);
+    datagrams.iter_mut().for_each(|datagram| network.endpoints[HOST].handle_datagram(create_address(CALLER), datagram));
+    let payloads = network.answer_requests(HOST).iter().map(|request| request.message.payload[0]).collect();
+    network.run_for(200 * SECOND);
+    assert!(network.requests[HOST].is_empty(), "a call started late");
+    payloads
+}
+
+/// The caller's clock may have stopped during the pause, so only the caller knows whether the first call has expired.
+#[test]
+fn skip_no_call_of_an_ended_session_by_an_estimate_of_its_callers_clock() {
+    assert_eq!(list_starts_after_unmeasured_pause(20 * SECOND, SECOND), [0, 1]);
+    assert_eq!(list_starts_after_unmeasured_pause(50 * SECOND, 31 * SECOND), [1]);
+    assert_eq!(list_starts_after_unmeasured_pause(50 * SECOND, SECOND), [0u8; 0]);
+}
+
 #[test]
 fn keep_the_lifetime_of_a_gift_that_is_made_just_after_its_givers_pause() {
     let mut network = Network::new(&Config::default());

@@ -40,8 +40,6 @@ impl Export {
         let queued = &self.queue.queued[0];
         let (now, arrived_at) = (context.now(), queued.call.arrived_at);
         let deadline = match queued.has_fixed_deadline {
-            // No round trip can confirm the estimate any more.
-            true if context.peer.is_ended() => queued.deadline().min(queued.estimated_start + queued.call.timeout),
             false if queued.call.has_streams() => {
                 queued.deadline().min(self.find_stream_deadline(context, &queued.call))
             }
@@ -55,6 +53,15 @@ impl Export {
             }
             (self.awaits_caller_time, self.scan_at) = (true, now + UPDATE_POLL_INTERVAL);
             return Poll::Pending;
+        }
+        if context.peer.is_ended() {
+            // No round trip can confirm the estimate any more. The call must not start late, but may not have expired,
+            // so its caller's advance decision lets no later call pass it.
+            let is_expired = queued.has_fixed_deadline && queued.estimated_start + queued.call.timeout <= now;
+            if is_expired && let Some(queued) = self.queue.find_queued(queued.call.position) {
+                queued.call.flags.set(CallFlags::AWAITED, false);
+            }
+            return Poll::Ready(is_expired);
         }
         // A retransmitted first message has its original clock reading, so only its certificates limit its age.
         context.peer.first_message_bound.take_if(|_| context.link.is_confirmed());
