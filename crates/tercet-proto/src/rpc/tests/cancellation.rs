@@ -256,6 +256,32 @@ fn drop_a_call_that_is_cancelled_after_its_wait_was_abandoned() {
 }
 
 #[test]
+fn abort_an_upload_that_is_cancelled_after_its_abandoned_wait_has_timed_out_unsent() {
+    for is_sent in [false, true] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        // This call uses up the reference's credit.
+        network.start_call(reference, OutgoingCall { timeout: Some(Duration::MAX), ..create_call(vec![0; 9 << 20]) });
+        network.run_until(|network| !network.requests[HOST].is_empty());
+        let (job, call) = (network.take_request(HOST).unwrap(), create_stream_call(&mut network.endpoints[CALLER]));
+        let (stream, id) = (call.message.streams[0], network.start_call(reference, call));
+        network.endpoints[CALLER].call(id).abandon_wait();
+        network.run_until(|network| network.find_outcome(id).is_some());
+        let request = is_sent.then(|| {
+            network.endpoints[HOST].request(job.id).finish(Ok(OutgoingMessage::default()));
+            network.take_request(HOST).unwrap()
+        });
+        assert!(!matches!(network.endpoints[CALLER].stream(stream).poll_capacity(), Poll::Ready(Err(_))));
+
+        network.endpoints[CALLER].call(id).cancel();
+        network.run_for(SECOND);
+        let capacity = network.endpoints[CALLER].stream(stream).poll_capacity();
+        assert!(matches!(capacity, Poll::Ready(Err(StreamError::Aborted(_)))), "is_sent={is_sent}: {capacity:?}");
+        assert!(request.iter().all(|request| is_cancelled(&network, request)));
+    }
+}
+
+#[test]
 fn deliver_no_result_of_a_handler_that_was_cancelled_for_the_gift_of_its_silent_caller() {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);

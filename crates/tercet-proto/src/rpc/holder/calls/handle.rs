@@ -123,9 +123,14 @@ impl CallHandle<'_> {
     pub fn cancel_unread(&mut self) {
         let was_ignored =
             self.tables.calls.entries.get_mut(self.id).is_some_and(|call| std::mem::take(&mut call.is_ignored));
-        if self.tables.calls.entries.get(self.id).is_some_and(|call| call.is_pending() || call.delays_drain) {
+        let is_active = |call: &Call| call.is_pending() || call.delays_drain || (was_ignored && call.is_listed());
+        if self.tables.calls.entries.get(self.id).is_some_and(is_active) {
             let error = StreamError::Aborted("its call was cancelled".into());
-            self.tables.abandon_call(self.id, UnknownReason::Cancelled, &error);
+            match self.tables.calls[self.id].is_pending() {
+                true => self.tables.abandon_call(self.id, UnknownReason::Cancelled, &error),
+                // A call that has timed out unsent while nobody waited for it has kept its streams.
+                false => self.tables.fail_call_streams(self.id, &error),
+            }
             self.tables.calls.set_drain_delay(self.id, false);
             self.tables.calls.entries[self.id].flags.set(CallFlags::CANCELLED, true);
             self.tables.calls[self.id].update_host(&mut self.tables.outbox, CallUpdate::Cancel);

@@ -212,8 +212,12 @@ impl Tables {
     fn abandon_call(&mut self, id: CallId, reason: UnknownReason, stream_error: &StreamError) {
         let Some(call) = self.calls.find_pending(id) else { return };
         call.flags.set(CallFlags::CANCELLED, true);
-        self.calls.list_streams(id).for_each(|stream| self.outbox.fail_stream(stream, stream_error.clone()));
+        self.fail_call_streams(id, stream_error);
         self.report_outcome(id, Err(CallError::OutcomeUnknown(reason)));
+    }
+
+    fn fail_call_streams(&mut self, id: CallId, error: &StreamError) {
+        self.calls.list_streams(id).for_each(|stream| self.outbox.fail_stream(stream, error.clone()));
     }
 
     #[inline]
