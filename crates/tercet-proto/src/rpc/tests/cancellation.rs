@@ -487,8 +487,8 @@ fn fail_only_the_detached_uploads_to_a_silent_giver_whose_handler_is_cancelled()
     let (request, stream) = start_upload(&mut network);
     network.run_for(6 * SECOND);
     assert!(is_cancelled(&network, &request));
-    assert!(has_failed(&mut network, stream), "the handler still waits to write");
     assert!(!has_failed(&mut network, first_stream));
+    assert!(has_failed(&mut network, stream), "the handler still waits to write");
 }
 
 #[test]
