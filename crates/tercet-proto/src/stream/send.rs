@@ -232,13 +232,16 @@ impl Senders {
         ids
     }
 
-    /// Returns the newest result if an unresponsive peer holds too much. One payload may exceed the peer's limit by itself.
+    /// Returns the newest result if an unresponsive peer holds too much. The result that reaches the peer's limit stays:
+    /// without it the session would have room for the next call, whose result would be discarded in turn.
     pub fn find_excess_result(&self, context: &StreamContext) -> Option<(ChannelId, LimitError)> {
         context.link.is_unresponsive().then_some(())?;
-        let total = if self.payloads.len() > 1 && context.link.is_suspect() { self.usage().payloads } else { 0 };
-        let result = Limit::BufferedBytesPerPeer.check(total, context.link.config().max_buffered_bytes_per_peer);
-        let error = result.and_then(|()| context.account.check_retention()).err()?;
-        Some((*self.payloads.iter().rfind(|(_, kind)| **kind == PayloadKind::Result)?.0, error))
+        let (&channel, _) = self.payloads.iter().rfind(|(_, kind)| **kind == PayloadKind::Result)?;
+        let (total, limit) = (self.usage().payloads, context.link.config().max_buffered_bytes_per_peer);
+        let is_excess =
+            context.link.is_suspect() && total - self.channels.get(channel)?.compute_usage().payloads >= limit;
+        let result = if is_excess { Limit::BufferedBytesPerPeer.check(total, limit) } else { Ok(()) };
+        Some((channel, result.and_then(|()| context.account.check_retention()).err()?))
     }
 
     pub fn find_queue_limit(&self, channel: ChannelId) -> Option<LimitError> {

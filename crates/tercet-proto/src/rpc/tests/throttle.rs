@@ -181,3 +181,41 @@ fn limit_the_results_with_attachments_of_a_suspect_caller() {
         assert_eq!(network.events[CALLER].iter().filter(is_end).count(), 100);
     }
 }
+
+/// Returns how many of 20 calls on one reference get their results, if the caller is cut off for 5 s after it has sent them.
+fn count_results_after_partition(max_buffered_bytes: usize, result_bytes: usize) -> usize {
+    let config = Config { max_buffered_bytes_per_peer: MIB / 4, max_buffered_bytes, ..Config::default() };
+    let mut network = create_network(config);
+    let reference = network.obtain_reference(CALLER, HOST);
+    let calls = Vec::from_iter((0..20).map(|_| network.start_call(reference, create_call(vec![0]))));
+    network.run_for(SECOND / 10);
+    for isolated in [Some(CALLER), None] {
+        network.isolated = isolated;
+        for _ in 0..500 {
+            for request in std::mem::take(&mut network.requests[HOST]) {
+                let result = OutgoingMessage { payload: vec![0; result_bytes], ..OutgoingMessage::default() };
+                network.endpoints[HOST].request(request.id).finish(Ok(result));
+            }
+            network.run_for(SECOND / 100);
+        }
+        let statistics = network.endpoints[HOST].statistics();
+        assert_eq!(statistics.counters.peers_suspected, 1);
+        assert!(statistics.buffered_bytes < MIB / 2, "buffered_bytes = {}", statistics.buffered_bytes);
+    }
+    calls.iter().filter(|&&call| network.find_outcome(call) == Some(Ok(()))).count()
+}
+
+#[test]
+fn keep_the_queued_calls_of_a_suspect_caller_until_it_has_read_its_results() {
+    let result_sizes = [30 * KIB, 100 * KIB, 128 * KIB, 200 * KIB, 300 * KIB];
+    assert_eq!(result_sizes.map(|result_bytes| count_results_after_partition(1024 * MIB, result_bytes)), [20; 5]);
+}
+
+/// A known bug (`journal/bug-suspect-callers-queue.md`).
+#[test]
+#[should_panic(expected = "the host ran the queued calls and discarded their results")]
+fn keep_the_queued_calls_of_a_suspect_caller_when_memory_is_short() {
+    // Three results fill the session's share, and the host may discard those.
+    let result_count = count_results_after_partition(3 * MIB / 4, 100 * KIB);
+    assert!(result_count >= 17, "the host ran the queued calls and discarded their results");
+}
