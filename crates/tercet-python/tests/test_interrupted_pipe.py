@@ -10,12 +10,18 @@ from scripts import run_script
 STREAMS = {
     "bytes": "tercet.ByteStream.from_file(f'/dev/fd/{reader}')",
     "messages": "tercet.MessageStream(open(reader, 'rb'))",
+    "wrapped": "tercet.MessageStream(io.BufferedReader(ReaderWithoutDescriptor(reader)))",
 }
 
 
 @pytest.mark.parametrize("kind", STREAMS)
 def test_pipe_that_ends_after_an_interrupt_fails_its_stream(kind: str) -> None:
     process = run_script(f"""
+        import io
+        class ReaderWithoutDescriptor(io.RawIOBase):
+            def __init__(self, descriptor):
+                self.readinto, self.readable = io.FileIO(descriptor).readinto, lambda: True
+
         class Store:
             @tercet.method
             def put(self, data):

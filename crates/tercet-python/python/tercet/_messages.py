@@ -89,10 +89,14 @@ def _has_ended(source: object) -> bool:
 
 
 def _is_pipe(source: object) -> bool:
-    try:
-        return isinstance(source, io.IOBase) and not stat.S_ISREG(os.fstat(source.fileno()).st_mode)
-    except Exception:  # It has no descriptor.
+    """A file object without a descriptor may wrap a pipe, unless it can seek."""
+    if not isinstance(source, io.IOBase):
         return False
+    with suppress(Exception):
+        return not stat.S_ISREG(os.fstat(source.fileno()).st_mode)
+    with suppress(Exception):
+        return not source.seekable()
+    return True
 
 
 class _BlockingSource:
