@@ -17,13 +17,15 @@ thread_local! {
     static TIME_SLICE: Cell<Option<(Instant, usize)>> = const { Cell::new(None) };
 }
 
-/// Counts an operation, and returns a future that yields if the time slice is over.
+/// Counts an operation, and returns a future that yields if the time slice is over. So do all later ones until the
+/// thread has yielded, because they would otherwise overtake it.
 pub fn yield_if_due(py: Python<'_>) -> PyResult<impl Future<Output = ()> + use<>> {
     let (started_at, operation_count) = TIME_SLICE.get().unwrap_or_else(|| (Instant::now(), 0));
     let is_due =
         operation_count > 0 && (operation_count >= MAX_OPERATION_COUNT || started_at.elapsed() >= MAX_DURATION);
-    TIME_SLICE.set((!is_due).then_some((started_at, operation_count + 1)));
-    if operation_count == 0 {
+    TIME_SLICE.set(Some((started_at, operation_count + 1)));
+    // The slice may have begun outside the event loop.
+    if operation_count == 0 || is_due {
         schedule_end(py)?;
     }
     Ok(async move {
@@ -31,6 +33,7 @@ pub fn yield_if_due(py: Python<'_>) -> PyResult<impl Future<Output = ()> + use<>
             // The first poll of an `await` has no waker and is repeated at once.
             tokio::task::yield_now().await;
             tokio::task::yield_now().await;
+            end_time_slice();
         }
     })
 }

@@ -173,3 +173,19 @@ async def test_poll_gets_a_chunk_that_is_ready() -> None:
         await asyncio.sleep(0.01)
         async with asyncio.timeout(0):
             assert await anext(tercet.ByteStream(b"data")) == b"data"
+
+
+async def test_gathered_reads_of_ready_messages_keep_their_order() -> None:
+    has_ended = asyncio.Event()
+
+    async def generate_messages() -> AsyncIterator[int]:
+        for index in range(20):
+            yield index
+        has_ended.set()
+
+    stream = tercet.MessageStream(generate_messages())
+    await has_ended.wait()
+    reads = [anext(stream) for _ in range(10)]
+    time.sleep(0.01)  # The next read has to yield.
+    reads += [anext(stream) for _ in range(10)]
+    assert await asyncio.gather(*reads) == list(range(20))
