@@ -9,6 +9,8 @@
 - **Cost:** Other iterators may be reusable, so they are not checked. A generator that the program closed before it created the stream
   cannot be told from an exhausted one, and is empty; failing both broke programs that read a header first
   (`test_exhausted_generator_is_an_empty_source`).
+  `test_generator_that_is_closed_before_its_stream_exists_does_not_look_complete` is expected to fail.
 - **Test:** `crates/tercet-python/tests/test_messages.py`: `test_generator_is_the_source_of_one_stream`,
   `test_stream_is_the_source_of_one_relay`, `test_generator_that_is_closed_before_its_first_message_does_not_look_complete`,
+  `test_blocking_generator_that_is_closed_before_its_first_message_does_not_look_complete`,
   `test_relay_of_a_closed_stream_does_not_look_complete`.

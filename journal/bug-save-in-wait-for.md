@@ -15,6 +15,7 @@
 - **Limit:** If `wait_for` runs a coroutine of the program, that coroutine's `await` gets the true outcome. Asyncio can still discard
   what the coroutine returns, as a cancelled `gather` does, and the package cannot finish that coroutine on its behalf. Likewise, on any
   version, a task that is cancelled just after the task that it awaits has ended gets no result; none of the package's code runs then.
+  `test_task_that_is_cancelled_after_the_task_of_its_save_has_ended_gets_the_result` is expected to fail.
 - **Test:** `crates/tercet-python/tests/test_save.py`: `test_timeout_around_wait_for_matches_the_file`,
   and the last case of `test_cancellation_after_the_replacement_returns_to_the_task_that_passed_it_on`.
 - **Open:** On 3.11, a `cancel` that coincides with a timeout around `wait_for` after the replacement is lost. `wait_for` gets one error

@@ -257,6 +257,27 @@ async def test_generator_that_is_closed_before_its_first_message_does_not_look_c
         await anext(stream, None)
 
 
+def test_blocking_generator_that_is_closed_before_its_first_message_does_not_look_complete(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    threads: list[threading.Thread] = []
+    with monkeypatch.context() as patch, contextlib.closing(index for index in range(1000)) as generator:
+        patch.setattr(threading.Thread, "start", lambda thread: threads.append(thread))
+        stream = tercet.MessageStream(generator)
+    for thread in threads:
+        thread.start()
+    with pytest.raises(tercet.StreamError, match="interrupted"):
+        next(stream, None)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it cannot be told from an exhausted generator")
+def test_generator_that_is_closed_before_its_stream_exists_does_not_look_complete() -> None:
+    generator = (index for index in range(1000))
+    generator.close()
+    with pytest.raises((tercet.StreamError, ValueError)):
+        next(tercet.MessageStream(generator), None)
+
+
 async def test_exhausted_generator_is_an_empty_source() -> None:
     generator, async_generator = (index for index in range(0)), generate_messages([])
     assert (next(generator, None), await anext(async_generator, None)) == (None, None)

@@ -180,3 +180,18 @@ async def test_cancellation_that_coincides_with_a_timeout_around_wait_for_is_rep
     loop, task = asyncio.get_running_loop(), asyncio.create_task(save_and_sleep())
     await asyncio.wait([task])
     assert task.cancelled()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="asyncio discards the result of a task that has ended")
+async def test_task_that_is_cancelled_after_the_task_of_its_save_has_ended_gets_the_result(tmp_path: Path) -> None:
+    _, save, replace_file = start_save(tmp_path / "file")
+
+    async def await_save_task() -> int:
+        save_task = asyncio.create_task(save)
+        save_task.add_done_callback(lambda _: task.cancel())  # It precedes the callback that resumes `task`.
+        replace_file()
+        return await save_task
+
+    task = asyncio.create_task(await_save_task())
+    await asyncio.wait([task])
+    assert not task.cancelled()

@@ -391,6 +391,37 @@ async def test_nested_call_gets_a_thread_while_outer_calls_hold_its_callers_shar
         await asyncio.gather(*calls)
 
 
+@pytest.mark.xfail(strict=True, raises=tercet.CallError, reason="each giver has two shares of the threads")
+async def test_long_methods_of_two_givers_leave_a_thread(host: tercet.Node, client: tercet.Node) -> None:
+    callers, may_return = [], threading.Event()
+
+    class Service(Worker):
+        @tercet.method
+        def run_job(self, context: tercet.Context) -> None:
+            callers.append(context.caller)
+            may_return.wait()
+
+    uri, calls, gifts = host.publish("service", host.host(Service())), [], []
+    async with tercet.Node() as first_giver, tercet.Node() as second_giver, tercet.Node() as recipient:
+        try:
+            for giver, has_gifts, call_count in [
+                (first_giver, False, 48),
+                (first_giver, True, 12),
+                (second_giver, False, 3),
+                (second_giver, True, 1),
+            ]:
+                for _ in range(call_count):
+                    given = await giver.connect(uri)
+                    calls.append(given.run_job())
+                    if has_gifts:
+                        gifts.append(recipient.redeem(await given.issue_certificate(recipient.id)))
+                await wait_until(lambda: len(callers) == len(calls))
+            await (await client.connect(uri)).append(value=0).timeout(3)
+        finally:
+            may_return.set()
+            await asyncio.gather(*calls)
+
+
 def test_call_waits_once_for_the_finalizers_of_many_objects(monkeypatch: pytest.MonkeyPatch) -> None:
     timeouts, wait_until_idle = [], ThreadPool.wait_until_idle
     monkeypatch.setattr(
@@ -406,8 +437,9 @@ def test_call_waits_once_for_the_finalizers_of_many_objects(monkeypatch: pytest.
     assert sum(map(bool, timeouts)) <= 1
 
 
-def test_shutdown_waits_for_the_finalizers_of_its_objects() -> None:
-    finalized_indexes = []
+@pytest.mark.parametrize("loop_state", ["none", "running", "stopping"])
+def test_shutdown_waits_for_the_finalizers_of_its_objects(loop_state: str) -> None:
+    finalized_indexes, references = [], []
 
     class Session(Worker):
         def __init__(self, index: int) -> None:
@@ -417,7 +449,33 @@ def test_shutdown_waits_for_the_finalizers_of_its_objects() -> None:
             time.sleep(0.1)
             finalized_indexes.append(self.index)
 
-    with tercet.Node() as node:
-        references = [node.host(Session(index)) for index in range(4)]
-        del references[:2]
-    assert sorted(finalized_indexes) == [0, 1, 2, 3]
+    async def host_sessions() -> None:
+        references.extend(node.host(Session(index)) for index in range(4))
+
+    def stop_loop() -> None:
+        if threading.current_thread() is thread:  # The runner's `close` also runs the loop.
+            loop.stop()
+
+    with asyncio.Runner() as runner:
+        loop = runner.get_loop()
+        thread = threading.Thread(target=loop.run_forever)
+        thread.start()
+        try:
+            with tercet.Node(config={"shutdown_timeout": "100s"}) as node:
+                if loop_state == "none":
+                    references.extend(node.host(Session(index)) for index in range(4))
+                else:
+                    asyncio.run_coroutine_threadsafe(host_sessions(), loop).result()
+                if loop_state == "stopping":
+                    loop.call_soon_threadsafe(lambda: (time.sleep(0.3), stop_loop()))
+                del references[:2]
+            assert sorted(finalized_indexes) == [0, 1, 2, 3]
+        finally:
+            loop.call_soon_threadsafe(stop_loop)
+            thread.join()
+
+
+async def test_shutdown_does_not_wait_for_the_event_loop_that_it_blocks() -> None:
+    with tercet.Node(config={"shutdown_timeout": "100s"}) as node:  # That exceeds the test's timeout.
+        reference = node.host(Worker())
+    assert reference.reference_state == "broken"

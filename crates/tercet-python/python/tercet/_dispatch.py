@@ -7,6 +7,7 @@ import asyncio
 import contextvars
 import itertools
 import threading
+import time
 from collections.abc import Coroutine
 from contextlib import suppress
 from functools import partial
@@ -21,6 +22,7 @@ from tercet._thread_pool import ThreadPool
 
 _MAX_BUILTIN_THREAD_COUNT = 8
 _MAX_SPARE_TASK_COUNT = 32
+_LOOP_POLL_INTERVAL_SECONDS = 0.005
 
 
 class Dispatcher:
@@ -37,6 +39,7 @@ class Dispatcher:
         self._objects: dict[int | None, HostedObject] = {}
         self._object_keys = itertools.count()
         self._loop_dispatchers: dict[asyncio.AbstractEventLoop, _LoopDispatcher] = {}
+        self._shutdown_loops: set[asyncio.AbstractEventLoop] = set()
         self._node = node
         threading.Thread(target=self._serve_events, name="tercet-dispatcher", daemon=True).start()
 
@@ -46,6 +49,11 @@ class Dispatcher:
         object_key = next(self._object_keys)
         self._objects[object_key] = hosted
         return self._queue.create_object(object_key, hosted.interface.description, loop_queue)
+
+    def record_shutdown(self) -> None:
+        """The shutdown may block the current event loop, so it must not wait for that loop's finalizers."""
+        with suppress(RuntimeError):
+            self._shutdown_loops.add(asyncio.get_running_loop())
 
     def _get_loop_dispatcher(self, loop: asyncio.AbstractEventLoop) -> "_LoopDispatcher":
         dispatcher = self._loop_dispatchers.get(loop)
@@ -60,8 +68,16 @@ class Dispatcher:
             pass
         self._builtin_executor.shutdown(wait=False)
         self._drop_remaining_objects()
+        self._wait_for_loops()
+        self._drop_remaining_objects()
         self._finalizers.executor.shutdown(wait=True)
         self._queue.close()  # `Node.shutdown` waits for this.
+
+    def _wait_for_loops(self) -> None:
+        """Waits until each event loop has dropped its objects or has stopped. Nothing reports the latter."""
+        for loop, dispatcher in self._loop_dispatchers.copy().items():
+            while loop.is_running() and not dispatcher.has_ended() and loop not in self._shutdown_loops:
+                time.sleep(_LOOP_POLL_INTERVAL_SECONDS)
 
     def _drop_remaining_objects(self) -> None:
         for object_key, hosted in self._objects.copy().items():
@@ -109,6 +125,9 @@ class _LoopDispatcher:
         self._task = loop.create_task(self._serve_events(), name="tercet-dispatcher", context=contextvars.Context())
         self._task.add_done_callback(self._cancel_handlers)
         get_driver().close_listeners.add(self)
+
+    def has_ended(self) -> bool:
+        return self._task.done()
 
     def close(self) -> None:
         """Refuses the queued and later calls of `async def` methods. The objects live on for their `def` methods."""

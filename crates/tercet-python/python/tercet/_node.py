@@ -116,7 +116,12 @@ class Node:
 
     def shutdown(self) -> Operation[None]:
         """Refuses new calls, waits for those in progress, and releases every reference and object."""
-        return self._node.shutdown()
+        return self._start_shutdown(None)
+
+    def _start_shutdown(self, timeout: timedelta | None) -> Operation[None]:
+        if self._dispatcher:
+            self._dispatcher.record_shutdown()
+        return self._node.shutdown(timeout)
 
     def __enter__(self) -> Self:
         return self
@@ -135,7 +140,7 @@ class Node:
         if not isinstance(exception, KeyboardInterrupt | asyncio.CancelledError):
             return self.shutdown()
         self._executor.shutdown(wait=False)
-        return self._node.shutdown(_INTERRUPTED_SHUTDOWN_TIMEOUT)
+        return self._start_shutdown(_INTERRUPTED_SHUTDOWN_TIMEOUT)
 
     def __repr__(self) -> str:
         return f"Node(id={self.id!r}, addresses={self.addresses!r})"
