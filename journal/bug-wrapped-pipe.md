@@ -5,4 +5,4 @@
 - **Cause:** A file object without a descriptor never counted as a pipe.
 - **Fix:** It counts as one unless it can seek.
 - **Cost:** A member of a streamed `tarfile` also fails at its end after SIGINT, even if the archive is a regular file.
-- **Test:** `crates/tercet-python/tests/test_interrupted_pipe.py`: the case `wrapped` of `test_pipe_that_ends_after_an_interrupt_fails_its_stream`.
+- **Test:** `crates/tercet-python/tests/test_interrupted_pipe.py`: the cases `wrapped` of `test_pipe_that_ends_after_an_interrupt_fails_its_stream`.

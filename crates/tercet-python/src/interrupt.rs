@@ -1,16 +1,17 @@
-//! Notices SIGINT for the streams of pipes. Ctrl-C also ends a pipe's producer, and the node would send the pipe's end
-//! as that of the data before Python has raised `KeyboardInterrupt`.
+//! Notices SIGINT and SIGTERM for the streams of pipes. A signal to the process group also ends a pipe's producer, and
+//! the node would send the pipe's end as that of the data before Python has run its handler.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::{io, mem, ptr};
 
 use futures_util::{StreamExt, stream};
-use libc::{SA_SIGINFO, SIG_DFL, SIG_IGN, SIGINT, c_int, sighandler_t};
+use libc::{SA_SIGINFO, SIG_DFL, SIG_IGN, c_int, sighandler_t};
 use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use pyo3::prelude::*;
 
-const MESSAGE: &str = "the pipe ended after SIGINT, which may have stopped its producer";
+const SIGNALS: [Signal; 2] = [Signal::SIGINT, Signal::SIGTERM];
+const MESSAGE: &str = "the pipe ended after SIGINT or SIGTERM, which may have stopped its producer";
 
 static INTERRUPT_COUNT: AtomicUsize = AtomicUsize::new(0);
 /// The C function behind every Python handler.
@@ -21,29 +22,31 @@ extern "C" fn count_interrupt(signal: c_int) {
     PYTHON_HANDLER.get().inspect(|handler| handler(signal));
 }
 
-/// Puts `count_interrupt` in front of Python's handler, until the next `signal.signal`. The GIL excludes that call.
+/// Puts `count_interrupt` in front of Python's handlers, until the next `signal.signal`. The GIL excludes that call.
 #[expect(
     unsafe_code,
     reason = "no library can count a signal beside Python; see journal/bug-python-interrupted-upload.md"
 )]
 pub fn install_handler(_py: Python<'_>) {
-    // SAFETY: Zeros are a valid `sigaction`. Without `SA_SIGINFO`, a handler other than the two constants is a function
-    // of this type. `count_interrupt` only uses atomics and calls that function, so it is async-signal-safe.
-    unsafe {
-        let mut action: libc::sigaction = mem::zeroed();
-        libc::sigaction(SIGINT, ptr::null(), &mut action);
-        if [SIG_DFL, SIG_IGN].contains(&action.sa_sigaction) || action.sa_flags & SA_SIGINFO != 0 {
-            return;
-        }
-        let handler = PYTHON_HANDLER.get_or_init(|| mem::transmute::<sighandler_t, _>(action.sa_sigaction));
-        if *handler as sighandler_t == action.sa_sigaction {
-            action.sa_sigaction = count_interrupt as *const () as sighandler_t;
-            libc::sigaction(SIGINT, &action, ptr::null_mut());
+    for signal in SIGNALS {
+        // SAFETY: Zeros are a valid `sigaction`. Without `SA_SIGINFO`, a handler other than the two constants is a function
+        // of this type. `count_interrupt` only uses atomics and calls that function, so it is async-signal-safe.
+        unsafe {
+            let mut action: libc::sigaction = mem::zeroed();
+            libc::sigaction(signal as c_int, ptr::null(), &mut action);
+            if [SIG_DFL, SIG_IGN].contains(&action.sa_sigaction) || action.sa_flags & SA_SIGINFO != 0 {
+                continue;
+            }
+            let handler = PYTHON_HANDLER.get_or_init(|| mem::transmute::<sighandler_t, _>(action.sa_sigaction));
+            if *handler as sighandler_t == action.sa_sigaction {
+                action.sa_sigaction = count_interrupt as *const () as sighandler_t;
+                libc::sigaction(signal as c_int, &action, ptr::null_mut());
+            }
         }
     }
 }
 
-/// Tells whether SIGINT has arrived since its creation.
+/// Tells whether one of `SIGNALS` has arrived since its creation.
 #[pyclass(module = "tercet._native", frozen)]
 pub struct InterruptWatch(usize);
 
@@ -58,13 +61,13 @@ impl InterruptWatch {
     /// Returns the message of the error that must replace a pipe's end.
     fn find_error(&self) -> io::Result<Option<&'static str>> {
         // The main thread may not have run since the signal was sent. Unblocking it delivers it to this one.
-        SigSet::from(Signal::SIGINT).thread_swap_mask(SigmaskHow::SIG_BLOCK)?.thread_set_mask()?;
+        SigSet::from_iter(SIGNALS).thread_swap_mask(SigmaskHow::SIG_BLOCK)?.thread_set_mask()?;
         Ok((INTERRUPT_COUNT.load(SeqCst) != self.0).then_some(MESSAGE))
     }
 }
 
 impl InterruptWatch {
-    /// Returns the bytes of `pipe`, and an error instead of its end after SIGINT.
+    /// Returns the bytes of `pipe`, and an error instead of its end after one of `SIGNALS`.
     pub fn guard_end(self, pipe: tercet::ByteStream) -> tercet::ByteStream {
         let errors =
             stream::once(async move { self.find_error().map_or_else(Some, |error| error.map(io::Error::other)) });

@@ -1,6 +1,7 @@
 """Ctrl-C also ends the producer of a pipe, whose end must then not pass for that of the data."""
 
 import io
+import signal
 
 import pytest
 
@@ -14,8 +15,9 @@ STREAMS = {
 }
 
 
+@pytest.mark.parametrize("signal_name", ["SIGINT", "SIGTERM"])
 @pytest.mark.parametrize("kind", STREAMS)
-def test_pipe_that_ends_after_an_interrupt_fails_its_stream(kind: str) -> None:
+def test_pipe_that_ends_after_an_interrupt_fails_its_stream(kind: str, signal_name: str) -> None:
     process = run_script(f"""
         import io
         class ReaderWithoutDescriptor(io.RawIOBase):
@@ -28,18 +30,18 @@ def test_pipe_that_ends_after_an_interrupt_fails_its_stream(kind: str) -> None:
                 try:
                     return b"".join(data).decode()
                 except tercet.StreamError as error:
-                    return "SIGINT" in str(error)
+                    return "{signal_name}" in str(error)
 
         store = tercet.Node().connect(host.publish("store", host.host(Store()))).wait()
         for is_interrupted in 2 * [True, False]:
             if is_interrupted:
-                signal.signal(signal.SIGINT, signal.default_int_handler)
+                signal.signal(signal.{signal_name}, signal.default_int_handler)
             reader, writer = os.pipe()
             call = store.put(data={STREAMS[kind]})
             os.write(writer, b"data")
             try:
                 if is_interrupted:
-                    signal.raise_signal(signal.SIGINT)
+                    signal.raise_signal(signal.{signal_name})
             except KeyboardInterrupt:
                 print("KeyboardInterrupt")
             os.close(writer)
@@ -48,14 +50,16 @@ def test_pipe_that_ends_after_an_interrupt_fails_its_stream(kind: str) -> None:
     assert (process.stdout.split(), process.stderr) == (2 * ["KeyboardInterrupt", "True", "data"], "")
 
 
-@pytest.mark.parametrize(("action", "expected"), [("SIG_IGN", (0, "b'data'\n")), ("SIG_DFL", (-2, ""))])
-def test_stream_of_a_pipe_keeps_the_action_of_sigint(action: str, expected: tuple[int, str]) -> None:
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("action", ["SIG_IGN", "SIG_DFL"])
+def test_stream_of_a_pipe_keeps_the_action_of_sigint(action: str, signal_number: signal.Signals) -> None:
+    expected = (0, "b'data'\n") if action == "SIG_IGN" else (-signal_number, "")
     process = run_script(f"""
-        signal.signal(signal.SIGINT, signal.{action})
+        signal.signal({signal_number}, signal.{action})
         reader, writer = os.pipe()
         stream = {STREAMS["bytes"]}
         os.write(writer, b"data")
-        signal.raise_signal(signal.SIGINT)
+        signal.raise_signal({signal_number})
         os.close(writer)
         print(stream.read_all().wait())
     """)
