@@ -19,7 +19,7 @@ use crate::poll_slot::PollSlot;
 use crate::received_value::ReceivedValue;
 use crate::stream::{ByteStream, CONSUMED};
 use crate::time_slice::yield_if_due;
-use crate::upstream::{find_latest_read, record_read};
+use crate::upstream::{Upstreams, find_latest_reads, record_read};
 use crate::value::to_value;
 
 /// The key under which a value holds the byte stream of a message stream.
@@ -33,16 +33,16 @@ type Item = Option<Result<Value, MessageError<Value>>>;
 /// The sending end. Only the first of `finish`, `fail` and `abort` counts, and dropping it without one fails the stream.
 #[pyclass(module = "tercet._native", frozen)]
 pub struct MessageWriter {
-    /// Each item has the stream that its source has read last.
-    sender: ProcessLocal<mpsc::Sender<(Item, Option<Upstream>)>>,
+    /// Each item has the streams that its source has read last.
+    sender: ProcessLocal<mpsc::Sender<(Item, Upstreams)>>,
     /// Lets the stream end without waiting for its receiver.
-    last_permit: Slot<mpsc::OwnedPermit<(Item, Option<Upstream>)>>,
+    last_permit: Slot<mpsc::OwnedPermit<(Item, Upstreams)>>,
 }
 
 impl MessageWriter {
     fn send_last(&self, item: Item) -> PyResult<()> {
         let permit = self.last_permit.lock()?.take();
-        _ = permit.map(|permit| permit.send((item, None)));
+        _ = permit.map(|permit| permit.send((item, Upstreams::default())));
         Ok(())
     }
 }
@@ -52,12 +52,13 @@ impl MessageWriter {
     /// Returns a writer, and the frames of the messages that are sent to it.
     #[staticmethod]
     fn pipe() -> (Self, ByteStream) {
-        let (sender, mut receiver) = mpsc::channel::<(Item, Option<Upstream>)>(MAX_QUEUED_MESSAGES);
+        let (sender, mut receiver) = mpsc::channel::<(Item, Upstreams)>(MAX_QUEUED_MESSAGES);
         let last_permit = Slot::new(sender.clone().try_reserve_owned().expect("a new channel has capacity"));
         let create_error = || Some(Err(io::Error::other("the source of the MessageStream was dropped").into()));
         let items = stream::poll_fn(move |context| {
-            let (item, upstream) = ready!(receiver.poll_recv(context)).unwrap_or_else(|| (create_error(), None));
-            upstream.inspect(|upstream| upstream.record_read(context));
+            let (item, upstreams) =
+                ready!(receiver.poll_recv(context)).unwrap_or_else(|| (create_error(), Upstreams::default()));
+            upstreams.iter().for_each(|upstream| upstream.record_read(context));
             Poll::Ready(item)
         });
         let frames = ByteStream::from_local(MessageStream::<Value, Value>::create_frames(items));
@@ -66,10 +67,10 @@ impl MessageWriter {
 
     /// The operation's result is false if the stream is closed.
     fn send(&self, message: &Bound<'_, PyAny>) -> PyResult<Operation> {
-        let (sender, upstream) = (self.sender.get()?.clone(), find_latest_read(message.py())?);
+        let (sender, upstreams) = (self.sender.get()?.clone(), find_latest_reads(message.py())?);
         let (turn, message) = (yield_if_due(message.py())?, to_value(message)?);
         Ok(Operation::new(async move {
-            let is_open = sender.send((Some(Ok(message)), upstream)).await.is_ok();
+            let is_open = sender.send((Some(Ok(message)), upstreams)).await.is_ok();
             turn.await;
             Ok(is_open)
         }))

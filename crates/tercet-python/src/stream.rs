@@ -24,7 +24,7 @@ use crate::poll_slot::PollSlot;
 use crate::runtime::{ensure_runtime, spawn_task};
 use crate::save::{ReplacementFlag, Save, save_stream};
 use crate::time_slice::yield_if_due;
-use crate::upstream::{find_latest_read, record_read};
+use crate::upstream::{find_latest_reads, record_read};
 
 pub const CONSUMED: Error = Error::Usage("the stream was already sent, read, saved or closed");
 
@@ -244,7 +244,7 @@ impl ByteWriter {
     /// Writes `data` when the receiver has capacity. Wait for each write before the next.
     fn write(&self, py: Python<'_>, data: &[u8]) -> PyResult<Operation> {
         let (chunk, is_busy) = (Bytes::copy_from_slice(data), self.is_busy.clone());
-        let (upstream, turn) = (find_latest_read(py)?, yield_if_due(py)?);
+        let (upstream, turn) = (find_latest_reads(py)?.first().cloned(), yield_if_due(py)?);
         let write = self.start_write(move |writer, context| {
             upstream.as_ref().inspect(|upstream| upstream.record_read(context));
             pin!(writer.write_chunk(chunk.clone())).poll(context)

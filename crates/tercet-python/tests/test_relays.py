@@ -33,6 +33,11 @@ class JobList:
         return tercet.MessageStream(job for job in upstream.list_jobs().timeout(TIMEOUT_SECONDS).wait())
 
     @tercet.method
+    def relay_two_streams(self, upstream: tercet.Reference) -> tercet.MessageStream[str]:
+        streams = [upstream.list_jobs().timeout(TIMEOUT_SECONDS).wait() for _ in range(2)]
+        return tercet.MessageStream(job for job, _ in zip(*streams, strict=True))
+
+    @tercet.method
     async def relay_through_a_pipe(self, upstream: tercet.Reference) -> tercet.MessageStream[str]:
         output = await self.echo(await upstream.download().timeout(TIMEOUT_SECONDS))
 
@@ -58,7 +63,7 @@ class JobList:
         return output
 
 
-@pytest.mark.parametrize("method", ["relay_directly", "relay_in_a_thread", "relay_through_a_pipe"])
+@pytest.mark.parametrize("method", ["relay_directly", "relay_in_a_thread", "relay_two_streams", "relay_through_a_pipe"])
 async def test_slow_reader_keeps_the_stream_behind_a_relay(host: tercet.Node, client: tercet.Node, method: str) -> None:
     relay = await client.connect(host.publish("relay", host.host(JobList())))
     # The timeout of this call sets how often the reader reports its progress.
@@ -68,3 +73,25 @@ async def test_slow_reader_keeps_the_stream_behind_a_relay(host: tercet.Node, cl
         if index < 50:
             await asyncio.sleep(TIMEOUT_SECONDS / 25)
     messages.close()
+
+
+@pytest.mark.xfail(strict=True, raises=tercet.StreamError, reason="a chunk of a pipe names only one received stream")
+async def test_slow_reader_keeps_both_streams_behind_a_pipe(host: tercet.Node, client: tercet.Node) -> None:
+    class Relay(JobList):
+        @tercet.method
+        async def join_jobs(self, upstream: tercet.Reference) -> tercet.ByteStream:
+            left, right = [await upstream.list_jobs().timeout(TIMEOUT_SECONDS) for _ in range(2)]
+
+            async def generate_chunks() -> AsyncIterator[bytes]:
+                async for job in left:
+                    yield 32 * (job + await anext(right)).encode()
+
+            return await self.echo(generate_chunks())
+
+    relay = await client.connect(host.publish("relay", host.host(Relay())))
+    data = await relay.join_jobs(upstream=client.host(JobList())).timeout(TIMEOUT_SECONDS)
+    for index in range(20_000):
+        await anext(data)
+        if index < 50:
+            await asyncio.sleep(TIMEOUT_SECONDS / 25)
+    data.close()

@@ -27,7 +27,7 @@ _END = object()
 _logger = logging.getLogger("tercet")
 _source_tasks: set["_SourceTask"] = set()
 _used_sources = weakref.WeakSet[object]()
-# The native module keeps here the received stream that a task or thread has read last.
+# The native module keeps here the received streams that a task or thread has read last.
 _latest_read: ContextVar[object] = ContextVar("tercet_latest_read", default=None)
 _get_latest_read, _set_latest_read = _latest_read.get, _latest_read.set
 
