@@ -101,11 +101,12 @@ fn read_compacted(path: &Path, options: &Options) -> io::Result<Vec<Summary>> {
         .filter(|(_, summaries)| summaries.iter().all(|summary| summary.block_size == COMPACT_BLOCK_SIZE))
         .ok_or_else(|| io::Error::other(format!("expected a file in the format {COMPACT_FORMAT:?}")))?;
     let (bounds, default_bounds) = (list_bounds(options), list_bounds(&Options::default()));
-    for (index, stored) in stored_bounds.into_iter().flatten().enumerate() {
+    // Earlier formats do not record their bounds.
+    for (index, stored) in stored_bounds.unwrap_or(default_bounds).into_iter().enumerate() {
         if let Some(bound) = bounds[index].filter(|_| ![stored, default_bounds[index]].contains(&bounds[index])) {
             let name = BOUND_NAMES[index];
             return Err(io::Error::other(format!(
-                "it was not compacted with {name} = {bound:?}; give that to `compact` too"
+                "it does not record {name} = {bound:?}; run `compact` with that option too"
             )));
         }
     }

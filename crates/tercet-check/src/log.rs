@@ -94,7 +94,7 @@ impl LogReader {
     }
 
     /// Returns the length without the zeros at the end, which an interrupted copy can also have.
-    pub(crate) fn count_bytes(&self) -> u64 {
+    pub fn count_bytes(&self) -> u64 {
         self.bytes.iter().rposition(|&byte| byte != 0).map_or(0, |index| index as u64 + 1)
     }
 

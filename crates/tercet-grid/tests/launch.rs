@@ -144,6 +144,33 @@ fn crash_during_a_rolling_restart_fails_the_run() {
 }
 
 #[test]
+fn report_is_void_if_a_log_has_lost_its_end() {
+    let directory = tempfile::tempdir().unwrap();
+    let fault = "--set=fault=[{ at_s = 1, kind = 'kill_restart', target = 'workers', share = 1.0, length_s = 1 }]";
+    create_run_command(directory.path()).arg(fault).output().unwrap();
+    let get_void_reasons = || {
+        fs::remove_dir_all(directory.path().join("summary")).unwrap();
+        Command::new(GRID).arg("report").arg(directory.path()).arg("--output").arg(directory.path()).output().unwrap();
+        let report: Value = serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
+        report["void_reasons"].to_string()
+    };
+    assert!(!get_void_reasons().contains("lost data"));
+    for name in ["faults.jsonl", "samples.jsonl", "measurements/worker-3.0.log"] {
+        let path = directory.path().join(name);
+        let content = fs::read(&path).unwrap();
+        let mut damaged = content.clone();
+        damaged[content.iter().rposition(|&byte| byte != 0).unwrap()..].fill(0);
+        fs::write(&path, damaged).unwrap();
+        assert!(get_void_reasons().contains(name), "{name} is truncated");
+        if name.ends_with(".log") {
+            fs::remove_file(&path).unwrap();
+            assert!(get_void_reasons().contains(name), "{name} is absent");
+        }
+        fs::write(&path, content).unwrap();
+    }
+}
+
+#[test]
 fn machine_of_a_fleet_fails_if_one_of_its_nodes_exits() {
     let fleet = Fleet::new(6);
     let [scheduler_launcher, shard_launcher, worker_launcher] = [0, 1, 2].map(|index| fleet.start_machine(index, &[]));

@@ -522,7 +522,10 @@ fn compact_file_of_the_previous_format_is_still_checked() {
         (0..4).fold(given.end_call(GIVER, 0, Outcome::Unknown), |scenario, node| scenario.add_event(node, Event::Exit));
     for version in [2, 3] {
         let path = format!("{}/tests/checker/format-{version}.compact", env!("CARGO_MANIFEST_DIR"));
-        let report = tercet_check::check_compacted(&[path.into()], &Options::default()).unwrap();
+        let merge = |options| tercet_check::check_compacted(&[path.clone().into()], &options);
+        let report = merge(Options::default()).unwrap();
         assert_eq!((get_kinds(&report), report.counts), ([GiftOrder].into(), scenario.get_report().counts));
+        let error = merge(Options { slack: std::time::Duration::ZERO, ..Options::default() }).unwrap_err();
+        assert!(error.to_string().contains("slack"), "{error}");
     }
 }

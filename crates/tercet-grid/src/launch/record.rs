@@ -1,13 +1,20 @@
 //! What the launcher records about its machine and its processes.
 
-use std::{collections::BTreeMap, path::Path, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use tercet_check::log::LogReader;
 
 use crate::{
     fault::LinkCounters,
-    layout::{MACHINE_FILE, SAMPLE_FILE},
+    layout::{FAULT_FILE, MACHINE_FILE, SAMPLE_FILE},
+    measure,
     plan::NodeIndex,
     storage::{Log, load_json, save_json},
 };
@@ -31,12 +38,37 @@ pub struct MachineRecord {
     pub fault_effect_counts: BTreeMap<usize, u64>,
     #[serde(default)]
     pub link_counters: LinkCounters,
+    /// The length of each log at the end of the run, by its path in the output directory.
+    #[serde(default)]
+    log_lengths: BTreeMap<PathBuf, u64>,
 }
 
 impl MachineRecord {
+    /// Marks the run in `directory` as completed. No process may still write its logs.
+    pub(super) fn complete_run(&mut self, directory: &Path) -> Result<()> {
+        for path in
+            measure::list_logs(directory)?.into_iter().chain([FAULT_FILE, SAMPLE_FILE].map(|name| directory.join(name)))
+        {
+            let length = count_log_bytes(&path).with_context(|| format!("cannot read {path:?}"))?;
+            self.log_lengths.insert(path.strip_prefix(directory)?.to_owned(), length);
+        }
+        self.completed = true;
+        self.save(directory)
+    }
+
+    /// Finds a log in `directory` that is unreadable, or shorter than at the end of the run.
+    pub fn find_truncated_log(&self, directory: &Path) -> Option<&Path> {
+        let is_complete = |path, length| count_log_bytes(&directory.join(path)).is_ok_and(|actual| actual >= length);
+        self.log_lengths.iter().find(|&(path, &length)| !is_complete(path, length)).map(|(path, _)| path.as_path())
+    }
+
     pub(super) fn save(&self, directory: &Path) -> Result<()> {
         save_json(&directory.join(MACHINE_FILE), self)
     }
+}
+
+fn count_log_bytes(path: &Path) -> io::Result<u64> {
+    Ok(LogReader::open(path)?.count_bytes())
 }
 
 /// The operating system's figures for one process at one time.

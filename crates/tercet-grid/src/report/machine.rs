@@ -75,6 +75,9 @@ fn create_summary(plan: &Plan, directory: &Path) -> Result<Summary> {
     if !machine.completed {
         summary.void_reasons.push(format!("machine {} stopped before the end of the run", plan.machine_index));
     }
+    if let Some(path) = machine.find_truncated_log(directory) {
+        summary.void_reasons.push(format!("{path:?} of machine {} has lost data since the run", plan.machine_index));
+    }
     for fault in &faults {
         if let Cause::UnexpectedExit(description) = &fault.cause {
             summary.violations.push(format!("unexpected exit of nodes {:?}: {description}", fault.nodes));

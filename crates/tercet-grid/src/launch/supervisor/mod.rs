@@ -103,8 +103,7 @@ impl<'a> Supervisor<'a> {
         self.stop_nodes(|role| role != Role::Shard)?;
         self.stop_nodes(|role| role == Role::Shard)?;
         self.warn_of_untriggered_faults()?;
-        self.record.completed = true;
-        self.record.save(self.directory)
+        self.record.complete_run(self.directory)
     }
 
     fn start_run(&mut self) -> Result<RunClock> {
