@@ -162,6 +162,9 @@ impl Node {
     /// the acknowledgement of its replies. Then it notifies its peers, breaks all references, drops its objects and closes
     /// its sockets. It logs a warning if that interrupts anything. A handler must spawn this future, since the shutdown
     /// waits for the handler.
+    ///
+    /// An interrupted handler keeps its object until it returns or the runtime is dropped, which [`std::process::exit`]
+    /// skips. A destructor that is already running gets the rest of the timeout, and at least 1 s.
     pub async fn shutdown(&self) {
         self.shutdown_within(self.config().shutdown_timeout).await;
     }

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use tercet_proto::{
     ConnectionId, Endpoint, LogDeferral, LogLine, ReferenceError, ReferenceId, RevokerId, StreamId, Time,
 };
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::driver::{ConnectionState, Executor, Gates, Handlers, Mailbox, ObjectTable, deliver_final_events};
@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     pub is_starved: AtomicBool,
     /// The replaced drivers that have not returned yet.
     pub blocked_driver_count: AtomicUsize,
+    /// Has a receiver for each object that a dispatcher is dropping.
+    pub running_destructors: watch::Sender<()>,
     pub gates: Arc<Gates>,
     /// Notified when the connection pool has room again.
     pub accept_ready: Notify,
@@ -89,6 +91,7 @@ impl Shared {
                 has_reply_backlog: AtomicBool::default(),
                 is_starved: AtomicBool::default(),
                 blocked_driver_count: AtomicUsize::default(),
+                running_destructors: watch::Sender::new(()),
                 gates: gates.clone(),
                 accept_ready: Notify::new(),
                 stopped: stopped.clone(),

@@ -119,7 +119,8 @@ impl Dispatcher {
                 // Only the end of a batch does the bookkeeping of sessions.
                 self.collect_events(&mut state, Endpoint::poll_event);
                 request = if takes_request { state.endpoint.poll_request() } else { None };
-                released_object = state.handlers.released_objects.pop_front_if(|_| has_time && request.is_none());
+                let object = state.handlers.released_objects.pop_front_if(|_| has_time && request.is_none());
+                released_object = object.map(|object| (object, shared.running_destructors.subscribe()));
             }
             let target = request.as_mut().and_then(|request| self.admit_request(&mut state, request, now));
             if takes_request && request.is_none() {
@@ -153,7 +154,7 @@ impl Dispatcher {
                 state.handlers.overload.shares.record_start(caller, now - start);
                 self.record_handler_duration(now - start);
             } else {
-                released_object.into_iter().for_each(|object| run_destructor(node, object, start));
+                released_object.into_iter().for_each(|(object, _guard)| run_destructor(node, object, start));
                 (state, now) = shared.lock_and_set_time();
             }
         }

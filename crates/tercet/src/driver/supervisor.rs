@@ -3,15 +3,16 @@
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
-use futures_util::future::select;
+use futures_util::future::{join_all, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tercet_proto::{Endpoint, Phase, log_line};
 use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Driver;
 use super::listener::accept_connections;
@@ -25,6 +26,8 @@ use crate::{Node, Statistics};
 
 /// More than the datagrams that a driver sends between two turns of other tasks.
 const MAX_ERRORS_PER_TURN: usize = 4096;
+/// A shutdown waits this long for running destructors, even if its calls have used up its timeout.
+const MIN_DESTRUCTOR_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What was still in progress when a node stopped, as returned by [`Node::shutdown_within`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -57,12 +60,14 @@ pub(crate) struct Supervisor {
     /// Notified after each iteration of a driver while the node drains, and when it has stopped.
     progressed: Notify,
     report: OnceLock<ShutdownReport>,
+    /// The thread of `start_on_thread`, and a token that is cancelled once its runtime has dropped its tasks.
+    own_thread: OnceLock<(ThreadId, CancellationToken)>,
 }
 
 impl Supervisor {
     pub(crate) fn new(partitions: Vec<Arc<Shared>>) -> Self {
-        let (shutdown_deadline, shutdown_interrupted, progressed, report) = Default::default();
-        Self { partitions, shutdown_deadline, shutdown_interrupted, progressed, report }
+        let (shutdown_deadline, shutdown_interrupted, progressed, report, own_thread) = Default::default();
+        Self { partitions, shutdown_deadline, shutdown_interrupted, progressed, report, own_thread }
     }
 
     /// Starts the tasks of `node`.
@@ -87,7 +92,14 @@ impl Supervisor {
                 acceptor.abort();
                 _ = acceptor.await;
             }
+            supervisor.release_state();
+            supervisor.wait_for_destructors().await;
         });
+    }
+
+    /// Makes waits for the node's end on other threads last until the returned guard is dropped.
+    pub(crate) fn register_own_thread(&self) -> DropGuard {
+        self.own_thread.get_or_init(|| (thread::current().id(), CancellationToken::new())).1.clone().drop_guard()
     }
 
     pub(crate) fn update_partitions(&self, mut change: impl FnMut(&mut State)) {
@@ -110,6 +122,9 @@ impl Supervisor {
 
     pub(crate) async fn wait_until_stopped(&self) -> ShutdownReport {
         self.partitions[0].stopped.cancelled().await;
+        if let Some((_, tasks_dropped)) = self.own_thread.get().filter(|(id, _)| *id != thread::current().id()) {
+            tasks_dropped.cancelled().await;
+        }
         self.report.get().cloned().unwrap_or_default()
     }
 
@@ -168,9 +183,22 @@ impl Supervisor {
         self.report_progress();
     }
 
+    /// Waits for the destructors that replaced drivers and helpers still run.
+    async fn wait_for_destructors(&self) {
+        let min_deadline = Instant::now() + MIN_DESTRUCTOR_TIMEOUT;
+        let deadline = self.shutdown_deadline.get().map_or(min_deadline, |&deadline| deadline.max(min_deadline));
+        let destructors = join_all(self.partitions.iter().map(|shared| shared.running_destructors.closed()));
+        self.shutdown_interrupted.run_until_cancelled(tokio::time::timeout_at(deadline, destructors)).await;
+    }
+
     /// Ends everything that still waits.
     fn stop_partitions(&self) {
         let _stopped = self.partitions[0].stopped.drop_guard_ref();
+        self.release_state();
+    }
+
+    /// Drops the remaining objects and connections.
+    fn release_state(&self) {
         self.close_endpoints(true);
         for shared in &self.partitions {
             shared.update(|state| std::mem::take(&mut state.connections));

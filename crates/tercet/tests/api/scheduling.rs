@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Deserializer};
-use tercet::{Config, Node, Paths, Remote};
+use tercet::{Config, Context, Node, Paths, Remote};
 use tokio::task::block_in_place;
 
 use crate::support::*;
@@ -220,6 +220,78 @@ fn blocked_handler_delays_neither_a_revocation_nor_a_shutdown() -> Result<()> {
         wait_until(|| std::net::UdpSocket::bind(host.local_address().unwrap()).is_ok()).await;
         Ok(())
     })
+}
+
+/// Asserts that the shutdown of `host` ends only after the destructor that `release` blocks.
+async fn assert_shutdown_waits(host: &Node, timeout: Duration, release: mpsc::Sender<()>) {
+    let mut shutdown = std::pin::pin!(host.shutdown_within(timeout));
+    let early_result = tokio::time::timeout(Duration::from_millis(500), &mut shutdown).await;
+    assert!(early_result.is_err(), "the shutdown has ended before the destructor");
+    drop(release);
+    shutdown.await;
+}
+
+#[test]
+fn shutdown_waits_for_a_running_destructor_until_its_timeout() -> Result<()> {
+    for is_released in [true, false] {
+        run_with_threaded_host(async |host| {
+            let (local, block_count, release) = ThreadBlocker::host(&host);
+            drop(local);
+            wait_until(|| block_count.load(SeqCst) == 1).await;
+            match is_released {
+                true => assert_shutdown_waits(&host, Duration::MAX, release).await,
+                false => _ = host.shutdown_within(Duration::ZERO).await,
+            }
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[tercet::interface]
+trait Poller {
+    /// Never returns, and starts a blocking task that does not end during the test.
+    async fn poll_forever(&self, log: ServiceRef) {
+        tokio::task::spawn_blocking(|| std::thread::sleep(Duration::from_secs(3600)));
+        log.append(1).await.unwrap();
+        std::future::pending().await
+    }
+}
+
+impl Poller for ThreadBlocker {}
+
+#[tokio::test]
+async fn shutdown_of_a_node_on_its_own_thread_drops_the_objects_of_interrupted_handlers() -> Result<()> {
+    let (host, server) = (create_builder().start_on_thread().await?, Arc::new(Server::default()));
+    let (release, receiver) = mpsc::channel();
+    let poller = PollerRef::new(&host, ThreadBlocker { block_count: Arc::default(), release: receiver.into() });
+    let _call = poller.poll_forever(ServiceRef::new(&host, server.clone()));
+    server.wait_for_log(&[1]).await;
+    let shutdown = assert_shutdown_waits(&host, Duration::ZERO, release);
+    Ok(tokio::time::timeout(Duration::from_secs(60), shutdown).await?)
+}
+
+#[tercet::interface]
+trait Stopper {
+    async fn stop_node(&self, context: Context);
+}
+
+impl Stopper for tokio::sync::mpsc::Sender<()> {
+    async fn stop_node(&self, context: Context) {
+        let (node, sender) = (context.node().clone(), self.clone());
+        tokio::spawn(async move {
+            node.shutdown().await;
+            sender.send(()).await
+        });
+    }
+}
+
+#[tokio::test]
+async fn shutdown_ends_in_a_task_on_the_nodes_own_thread() -> Result<()> {
+    let (host, (sender, mut receiver)) = (create_builder().start_on_thread().await?, tokio::sync::mpsc::channel(1));
+    StopperRef::new(&host, sender).stop_node().await?;
+    assert_eq!(receiver.recv().await, Some(()));
+    Ok(())
 }
 
 /// Connections that never name their partition keep neither datagram peers nor other connections out.
