@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use pyo3::prelude::*;
@@ -148,7 +148,7 @@ impl NativeNode {
             return Ok(Operation::completed());
         }
         let (node, stopped) = (self.inner.get()?.clone(), self.stopped.get()?.clone());
-        let (guards, started_at) = (self.shutdown_guards.get()?.clone(), Instant::now());
+        let guards = self.shutdown_guards.get()?.clone();
         Ok(Operation::spawn(async move {
             // A shutdown that has already started has a timeout of its own.
             if tokio::time::timeout(timeout.unwrap_or(Duration::MAX), node.shutdown()).await.is_err() {
@@ -157,9 +157,7 @@ impl NativeNode {
             }
             stopped.cancel();
             if !is_exiting() {
-                let remaining_duration = timeout.map(|timeout| timeout.saturating_sub(started_at.elapsed()));
-                let finalizer_timeout = remaining_duration.unwrap_or(node.config().shutdown_timeout);
-                _ = tokio::time::timeout(finalizer_timeout, guards.closed()).await;
+                _ = tokio::time::timeout(node.config().shutdown_timeout, guards.closed()).await;
             }
             Ok(NONE)
         })?)

@@ -248,3 +248,53 @@ def test_interrupt_shortens_a_shutdown_that_has_started() -> None:
             shutdown.wait()
     """)
     assert "KeyboardInterrupt" in process.stderr
+
+
+@pytest.mark.parametrize("form", ["threads", "async_with", "blocking_with", "shutdown_call"])
+def test_interrupt_during_a_call_waits_for_the_finalizers(form: str) -> None:
+    process = run_script(f"""
+        import threading, time
+        finalizations, has_started = [], threading.Event()
+        class Log(Echo):
+            def __del__(self):
+                time.sleep(0.2)
+                finalizations.append(None)
+        class Sleeper:
+            @tercet.method
+            def sleep(self):
+                has_started.set()
+                threading.Event().wait()
+        sleeper, node = host.host(Sleeper()), tercet.Node()
+        def start_work():
+            global logs, call
+            logs = [node.host(Log()) for _ in range(3)]
+            if "{form}" != "shutdown_call":
+                call = node.connect(host.publish("sleeper", sleeper)).wait().sleep()
+                has_started.wait()
+        def interrupt():
+            raise KeyboardInterrupt
+        def threads():
+            with node:
+                start_work()
+                interrupt()
+        async def blocking_with():
+            threads()
+        async def wait_for_interrupt():
+            start_work()
+            asyncio.get_running_loop().call_soon(interrupt)  # `asyncio.run` then cancels every task.
+            await asyncio.Event().wait()
+        async def async_with():
+            async with node:
+                await wait_for_interrupt()
+        async def shutdown_call():
+            try:
+                await wait_for_interrupt()
+            finally:
+                await node.shutdown()
+        try:
+            asyncio.run({form}())
+        except KeyboardInterrupt:
+            print(len(finalizations), flush=True)
+            os._exit(0)
+    """)
+    assert (process.stdout, "Traceback" in process.stderr) == ("3\n", False)

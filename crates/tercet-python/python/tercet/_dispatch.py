@@ -8,7 +8,7 @@ import contextvars
 import itertools
 import threading
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from functools import partial
 from typing import Any, cast
@@ -23,6 +23,14 @@ from tercet._thread_pool import ThreadPool
 _MAX_BUILTIN_THREAD_COUNT = 8
 _MAX_SPARE_TASK_COUNT = 32
 _LOOP_POLL_INTERVAL_SECONDS = 0.005
+
+
+def _drop_objects(
+    objects: dict[int | None, HostedObject], is_selected: Callable[[asyncio.AbstractEventLoop | None], bool]
+) -> None:
+    """Drops the objects whose event loop `is_selected`. It keeps no other one, which another thread may be dropping."""
+    for object_key in [object_key for object_key, hosted in objects.copy().items() if is_selected(hosted.loop)]:
+        objects.pop(object_key, None)
 
 
 class Dispatcher:
@@ -55,6 +63,13 @@ class Dispatcher:
         with suppress(RuntimeError):
             self._shutdown_loops.add(asyncio.get_running_loop())
 
+    def drop_loop_objects(self) -> None:
+        """Drops the objects of the current event loop, for which the completed shutdown has not waited."""
+        with suppress(RuntimeError, ForkedProcessError):
+            self._node.check_process()
+            current_loop = asyncio.get_running_loop()
+            _drop_objects(self._objects, lambda loop: loop is current_loop)
+
     def _get_loop_dispatcher(self, loop: asyncio.AbstractEventLoop) -> "_LoopDispatcher":
         dispatcher = self._loop_dispatchers.get(loop)
         if dispatcher is None or dispatcher.is_closed:
@@ -68,21 +83,20 @@ class Dispatcher:
             pass
         self._builtin_executor.shutdown(wait=False)
         self._drop_remaining_objects()
-        self._wait_for_loops()
+        while self._find_active_loops() - self._shutdown_loops:  # Nothing reports that a loop has stopped.
+            time.sleep(_LOOP_POLL_INTERVAL_SECONDS)
         self._drop_remaining_objects()
         self._finalizers.executor.shutdown(wait=True)
         self._queue.close()  # `Node.shutdown` waits for this.
 
-    def _wait_for_loops(self) -> None:
-        """Waits until each event loop has dropped its objects or has stopped. Nothing reports the latter."""
-        for loop, dispatcher in self._loop_dispatchers.copy().items():
-            while loop.is_running() and not dispatcher.has_ended() and loop not in self._shutdown_loops:
-                time.sleep(_LOOP_POLL_INTERVAL_SECONDS)
+    def _find_active_loops(self) -> set[asyncio.AbstractEventLoop]:
+        """Returns the event loops that will drop their own objects, unless they stop first."""
+        dispatchers = self._loop_dispatchers.copy()
+        return {loop for loop in dispatchers if loop.is_running() and not dispatchers[loop].has_ended()}
 
     def _drop_remaining_objects(self) -> None:
-        for object_key, hosted in self._objects.copy().items():
-            if not (hosted.loop and hosted.loop.is_running()):
-                self._objects.pop(object_key, None)
+        active_loops = self._find_active_loops()
+        _drop_objects(self._objects, lambda loop: loop not in active_loops)
 
     def _handle_events(self, events: list[object]) -> bool:
         """Returns False once the node has stopped."""
@@ -160,9 +174,7 @@ class _LoopDispatcher:
             await asyncio.sleep(0)  # Lets the handlers run even if the queue is never empty.
             demand = self._used_spare_task_count + self.queue.has_events()
             spare_task_count = min(2 * demand, _MAX_SPARE_TASK_COUNT)
-        for object_key, hosted in self._objects.copy().items():
-            if hosted.loop is asyncio.get_running_loop():
-                self._objects.pop(object_key, None)
+        _drop_objects(self._objects, lambda loop: loop is asyncio.get_running_loop())
 
     async def _run_spare_task(self) -> None:
         """Handles an event that arrived after this task was created, which saves an iteration of the event loop.

@@ -128,12 +128,16 @@ class Node:
 
     def __exit__(self, exception_type: object, exception: object, traceback: object) -> None:
         self._shut_down_after(exception).wait()
+        if self._dispatcher:
+            self._dispatcher.drop_loop_objects()
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, exception_type: object, exception: object, traceback: object) -> None:
         await self._shut_down_after(exception)
+        if self._dispatcher:
+            self._dispatcher.drop_loop_objects()
 
     def _shut_down_after(self, exception: object) -> Operation[None]:
         # `asyncio.run` delivers Ctrl-C as a cancellation.
