@@ -50,8 +50,9 @@ const MAX_CLOCK_READS: u32 = 256;
 ///
 /// A received stream cannot be sent on as it is, because its bytes would be relayed. Pass a reference to its source, or
 /// relay it explicitly with [`ByteStream::from_stream`]. That also sends the rest of a stream that was partially read. The
-/// progress of the relay's receiver then restarts the timeout of the received stream too, as it does if one task copies to a
-/// [`pipe`](Self::pipe). If the data passes through a channel between tasks, give the call that it comes from no timeout.
+/// progress of the relay's receiver then restarts the timeout of the received stream too, as it does if one task copies one stream
+/// to a [`pipe`](Self::pipe). If a task joins several streams in a pipe, or the data passes through a channel between tasks,
+/// give the calls that it comes from no timeout.
 ///
 /// ```
 /// use tercet::ByteStream;

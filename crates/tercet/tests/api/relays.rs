@@ -5,7 +5,7 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tercet::{ByteStream, MessageStream, Node};
 use tokio::io::AsyncWriteExt;
@@ -18,6 +18,8 @@ enum Relay {
     Bytes,
     /// A task copies to a pipe, and is suspended between each read and its write.
     Pipe,
+    /// A task reads two upstream calls for each write to a pipe.
+    JoinedPipe,
     /// Two upstream calls, which are polled with wakers of their own.
     Merge,
     /// It takes the first message, and relays the others with a far greater length.
@@ -40,14 +42,15 @@ trait JobList {
             call.await.unwrap().map_err(|error| error.to_string())
         };
         let mut messages = call_upstream().await;
-        let to_frames = |messages| {
-            MessageStream::<String>::create_frames(TryStreamExt::map_err(messages, tercet::MessageError::Application))
-        };
         match relay {
             Relay::Messages => MessageStream::from_stream(messages),
-            Relay::Bytes => MessageStream::from_frames(ByteStream::from_stream(to_frames(messages))),
-            Relay::Pipe => {
-                let (mut frames, (mut writer, output)) = (to_frames(messages), ByteStream::pipe());
+            Relay::Bytes => MessageStream::from_frames(ByteStream::from_stream(encode_frames(messages))),
+            Relay::Pipe | Relay::JoinedPipe => {
+                let messages = match relay {
+                    Relay::Pipe => messages.left_stream(),
+                    _ => messages.zip(call_upstream().await).map(|(left, right)| left.and(right)).right_stream(),
+                };
+                let (mut frames, (mut writer, output)) = (encode_frames(messages), ByteStream::pipe());
                 tokio::spawn(async move {
                     while let Some(chunk) = frames.chunk().await.unwrap() {
                         sleep(Duration::from_millis(1)).await;
@@ -93,6 +96,10 @@ trait JobList {
         let messages = stream::select_all([upstream.list_jobs().await.unwrap(), quiet]);
         MessageStream::from_stream(messages.map_err(|error| error.to_string()))
     }
+}
+
+fn encode_frames(messages: impl Stream<Item = Result<String, String>> + Send + 'static) -> ByteStream {
+    MessageStream::create_frames(messages.map_err(tercet::MessageError::Application))
 }
 
 /// Each of its sources holds a clone of the sender.
@@ -166,6 +173,12 @@ async fn relay_that_produces_slowly_keeps_its_upstream() {
 #[should_panic(expected = "no progress within its timeout")]
 async fn slow_reader_keeps_the_stream_behind_a_channel() {
     assert_stream_survives(&[Relay::Channel]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no progress within its timeout")]
+async fn slow_reader_keeps_both_streams_behind_a_pipe() {
+    assert_stream_survives(&[Relay::JoinedPipe]).await;
 }
 
 #[tokio::test(start_paused = true)]
