@@ -11,7 +11,7 @@
 //! # Guarantees
 //!
 //! - **At most once.** A call ends in its result, in [`CallError::NotExecuted`] or in [`CallError::OutcomeUnknown`].
-//!   The library never retries it.
+//!   The library repeats it only if the program calls through a [`ReplicaSet`].
 //! - **Reference order.** Calls on one reference, and on its clones, run in the order in which they were made.
 //! - **Gift order.** Calls that the giver made before it passed a reference run before any call through that gift.
 //! - **Bounded handoff.** A handoff ends within [`Config::handoff_timeout`], in a working reference or a

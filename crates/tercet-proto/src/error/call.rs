@@ -22,7 +22,7 @@ define_wire_enum! {
         /// The method has not run and never will. Calling again is safe.
         #[error("call was not executed: {0}")]
         0 => NotExecuted(#[source] reason: RejectReason),
-        /// The method ran at most once, and may still run. The library never calls it again.
+        /// The method ran at most once, and may still run. Only `ReplicaSet::call_idempotent` calls it again.
         #[error("call outcome is unknown: {0}")]
         1 => OutcomeUnknown(#[source] reason: UnknownReason),
     }
