@@ -121,7 +121,8 @@ pub trait Remote: Clone + Send + Sync + 'static {
 
     /// Returns a clone for the calls that a handler makes on behalf of its caller.
     ///
-    /// They have the handler's [`deadline`](Context::deadline), unless they are given a shorter timeout. When the
+    /// They have the handler's [`deadline`](Context::deadline), unless they are given a shorter timeout. The time
+    /// until then is also the timeout of their streams, so do not use it for a stream that outlives the handler. When the
     /// handler's call is cancelled, so are those that were not [detached](crate::Call::detach), and the streams in their
     /// results fail. Calls that are made after that cancellation or the deadline are not executed.
     ///

@@ -130,7 +130,8 @@ impl ByteStream {
 
     /// Creates a stream of the bytes of `file`, from its current position. It includes what is appended before its
     /// end is read, and fails if the file was truncated or rewritten meanwhile. To tell these apart, the file is read a second time,
-    /// unless it is on a disk and its times have not changed since five minutes before this call.
+    /// unless it is on a disk and its times have not changed since five minutes before this call. A new modification time at
+    /// the same length, as from `touch`, also fails the stream, since it looks like an overwrite that is still under way.
     ///
     /// The stream advances the position, and fails if a [clone](File::try_clone) moves it meanwhile. Streams that overlap
     /// must each [`open`](Self::open) the file.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tercet::{ByteStream, MessageStream, Node};
+use tercet::{ByteStream, Context, MessageStream, Node, Remote};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -89,6 +89,16 @@ trait JobList {
 
     async fn echo_bytes(&self, data: ByteStream) -> ByteStream {
         ByteStream::from_stream(data)
+    }
+
+    /// Relays the stream of a nested call that it makes after `delay`.
+    async fn relay_late(&self, context: Context, upstream: JobListRef, delay: Duration) -> ByteStream {
+        sleep(delay).await;
+        ByteStream::from_stream(upstream.with_context(&context).send_after_gap().await.unwrap())
+    }
+
+    async fn send_after_gap(&self) -> ByteStream {
+        ByteStream::from_stream(stream::once(sleep(Duration::from_secs(5)).map(|()| Ok("late".into()))))
     }
 
     /// Merges the jobs with a stream that has none.
@@ -179,6 +189,16 @@ async fn slow_reader_keeps_the_stream_behind_a_channel() {
 #[should_panic(expected = "no progress within its timeout")]
 async fn slow_reader_keeps_both_streams_behind_a_pipe() {
     assert_stream_survives(&[Relay::JoinedPipe]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the stream has failed, delay = 27s")]
+async fn stream_of_a_late_nested_call_has_the_whole_timeout() {
+    for delay in [0, 27].map(Duration::from_secs) {
+        let (source, relay, _) = start_servers().await;
+        let result = relay.relay_late(source, delay).await.unwrap().chunk().await;
+        assert!(result.is_ok(), "the stream has failed, delay = {delay:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
