@@ -71,7 +71,7 @@ struct Search {
 impl Client {
     /// Connects to a cluster. It waits for each shard's first connection attempt, so that its blobs are found.
     ///
-    /// Writes wait until 2 s later, since other clients may have yet to list one of the shards.
+    /// Writes wait until 4 s later, since other clients may have yet to list one of the shards.
     pub async fn connect(node: &Node, shard_uris: &[Uri], scheduler_uris: &[Uri]) -> Result<Self> {
         if shard_uris.is_empty() || scheduler_uris.is_empty() {
             return Err(BuildError::InvalidArgument("shard_uris or scheduler_uris is empty".into()));

@@ -19,8 +19,12 @@ use crate::{BuildError, Digest, Result, lease::Lease, member::get_member};
 pub const CANDIDATE_COUNT: usize = 3;
 /// A node is avoided for this long after its disk or another local resource has failed.
 const FAILURE_PERIOD: Duration = Duration::from_secs(30);
+/// A gateway relies on a reading of its list for this long.
+pub const LIST_LEASE_DURATION: Duration = Duration::from_secs(2);
+/// The time that an operator has for making one change to every list.
+const MAX_LIST_SKEW: Duration = Duration::from_secs(2);
 /// A new shard confirms nothing for this long, so that every gateway lists it by then.
-pub const SHARD_JOIN_DELAY: Duration = Duration::from_secs(2);
+pub const SHARD_JOIN_DELAY: Duration = MAX_LIST_SKEW.saturating_add(LIST_LEASE_DURATION);
 /// The interval at which a list is checked for changes.
 pub const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -92,7 +96,9 @@ impl<R: Remote> MemberChooser<R> {
     pub fn check_list(&self) -> Result<()> {
         match self.list_lease.as_ref().is_none_or(|lease| lease.borrow().is_valid()) {
             true => Ok(()),
-            false => Err(BuildError::Unavailable(format!("the URI files were not read within {SHARD_JOIN_DELAY:?}"))),
+            false => {
+                Err(BuildError::Unavailable(format!("the URI files were not read within {LIST_LEASE_DURATION:?}")))
+            }
         }
     }
 
@@ -154,22 +160,33 @@ impl<R: Remote> MemberChooser<R> {
         shards.min_by_key(|(id, _)| (refusing_ids.contains(id), self.find_failure_end(*id))).ok_or_else(describe_error)
     }
 
-    /// Returns a member with a low load. It also avoids `avoided_ids`, unless no other is left.
+    /// Returns a member with a low load that is not in `avoided_ids`, or else the one whose last entry there is the earliest.
     pub async fn choose_by_load(&self, avoided_ids: &[NodeId]) -> Result<Replica<R>> {
-        let is_preferred = |id| {
-            let is_avoided = avoided_ids.contains(&id) || !self.has_joined(id) || self.has_failed(id);
-            !is_avoided && get_member(&self.members, id).is_ok()
+        let compute_rank = |id| {
+            (avoided_ids.iter().rposition(|&avoided_id| avoided_id == id), !self.has_joined(id) || self.has_failed(id))
         };
         // Each rejected choice counts as load, so another member soon has less.
-        let mut rejected_replicas = Vec::new();
+        let (mut rejected_replicas, mut better_id) = (Vec::new(), None);
         loop {
             let replica = self.members.choose_by_load().await?;
-            if is_preferred(replica.id) || !self.members.list_ids().into_iter().any(is_preferred) {
+            let rank = compute_rank(replica.id);
+            let is_better = |&id: &NodeId| compute_rank(id) < rank && get_member(&self.members, id).is_ok();
+            if rank == (None, false) {
+                return Ok(replica);
+            }
+            better_id = better_id.filter(is_better).or_else(|| self.members.list_ids().into_iter().find(is_better));
+            if better_id.is_none() {
                 return Ok(replica);
             }
             rejected_replicas.push(replica);
         }
     }
+}
+
+/// Moves `id` to the end of `avoided_ids`, so that [`MemberChooser::choose_by_load`] tries every other member first.
+pub fn avoid_member(avoided_ids: &mut Vec<NodeId>, id: NodeId) {
+    avoided_ids.retain(|&avoided_id| avoided_id != id);
+    avoided_ids.push(id);
 }
 
 async fn record_joins<R: Remote>(

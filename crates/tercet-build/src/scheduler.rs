@@ -19,7 +19,7 @@ use crate::{
     history::GiftRevoker,
     input_list::list_input_shards,
     member::{abandon_if_suspect, get_member, wait_for_member},
-    placement::{MemberChooser, SHARD_JOIN_DELAY},
+    placement::{MemberChooser, SHARD_JOIN_DELAY, avoid_member},
     shard::{OutputRef, ShardRef},
     worker::{Assignment, WorkerRef},
 };
@@ -126,19 +126,12 @@ impl LeastLoadScheduler {
             self.workers.record_failure(worker_id);
         }
         match &result {
-            Ok(JobResult { has_resource_failure: true, .. }) | Err(BuildError::InsufficientSpace(_)) => {
-                constraints.avoided_ids.push(worker_id)
-            }
+            // That has emptied the worker's disk, so it goes before those that have refused the job.
             Err(BuildError::Interrupted { used_bytes, .. }) => {
                 constraints.required_bytes = constraints.required_bytes.max(*used_bytes)
             }
-            // The worker may be the only one that does not reach a shard, or whose disk is in use.
-            Err(BuildError::Call(_) | BuildError::Unavailable(_) | BuildError::SpaceInUse)
-                if !constraints.avoided_ids.contains(&worker_id) =>
-            {
-                constraints.avoided_ids.push(worker_id)
-            }
-            _ => {}
+            // The worker may be the only one that lacks a resource, or that does not reach a shard.
+            _ => avoid_member(&mut constraints.avoided_ids, worker_id),
         }
         if context.is_cancelled() { Err(BuildError::Cancelled) } else { result }
     }

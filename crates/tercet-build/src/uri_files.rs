@@ -12,7 +12,7 @@ use futures_util::stream;
 use tercet::{Node, Remote, ReplicaSet, Uri};
 use tokio::sync::watch;
 
-use crate::{lease::Lease, mount::Mount, placement::SHARD_JOIN_DELAY};
+use crate::{lease::Lease, mount::Mount, placement::LIST_LEASE_DURATION};
 
 /// The URI for `tercet top` and `tercet health`.
 pub const ADMINISTRATION_URI_FILE: &str = "administration.uri";
@@ -31,9 +31,9 @@ pub fn watch_members<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<Repl
     Ok(watch_list(node, paths)?.0)
 }
 
-/// Like [`watch_members`]. The lease is valid while the set has each change that is older than [`SHARD_JOIN_DELAY`].
+/// Like [`watch_members`]. The lease is valid while the set has each change that is older than [`LIST_LEASE_DURATION`].
 pub fn watch_list<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<(ReplicaSet<R>, watch::Receiver<Lease>)> {
-    let lease = Lease::start(SHARD_JOIN_DELAY);
+    let lease = Lease::start(LIST_LEASE_DURATION);
     let (lease_sender, lease_receiver) = watch::channel(lease);
     let files = expand_directories(&paths)?.into_iter();
     let uris = files.map(|file| Ok((file.clone(), load_entry(&file)?))).collect::<Result<_>>()?;
@@ -45,7 +45,7 @@ pub fn watch_list<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<(Replic
             // The set has applied the previous item by now.
             lease_sender.send_replace(lease);
             tokio::time::sleep(RELOAD_INTERVAL).await;
-            let new_lease = Lease::start(SHARD_JOIN_DELAY);
+            let new_lease = Lease::start(LIST_LEASE_DURATION);
             let reload = tokio::task::spawn_blocking(move || {
                 let is_complete = reload_uris(&paths, &mut uris).inspect_err(warn_of_error).unwrap_or(false);
                 let lease = if is_complete { new_lease } else { lease };
@@ -80,13 +80,17 @@ fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<bool> {
     }
     ensure!(!files.is_empty(), "there is no URI file in {paths:?}");
     uris.retain(|file, _| files.contains(file) || file.parent().is_some_and(|parent| files.contains(parent)));
+    // No node can add a file to a directory that was removed. The last one of a list may just have moved.
+    let has_other_files = files.iter().any(|file| !directories.contains(file));
     for file in files {
         match load_entry(&file) {
             Ok(entry) => _ = uris.insert(file, entry),
             Err(error) => {
                 let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
-                is_complete &=
-                    uris.contains_key(&file) || matches!(kind, Some(ErrorKind::InvalidData | ErrorKind::IsADirectory));
+                let is_removed = has_other_files && directories.contains(&file) && kind == Some(ErrorKind::NotFound);
+                is_complete &= is_removed
+                    || uris.contains_key(&file)
+                    || matches!(kind, Some(ErrorKind::InvalidData | ErrorKind::IsADirectory));
                 warn_of_error(&error);
             }
         }

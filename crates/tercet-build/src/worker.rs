@@ -38,6 +38,9 @@ const JOB_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(16);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const SPACE_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// Limits the wait for finished jobs to upload and remove their files, since another worker can have room meanwhile.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
+const CLEANUP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Limits the measurement of a job's files, which blocks on a stalled disk.
 const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Limits the search for a shard with space, in which each disk that has just stalled takes 15 s.
@@ -78,6 +81,8 @@ pub struct CommandWorker {
     slot_count: u32,
     /// Each job's directory holds a clone.
     directory_token: Arc<()>,
+    /// Each job that has a directory and a slot holds a clone.
+    running_token: Arc<()>,
     /// The latest failed check of the disk. It ends every job, since removing one frees space before the others check.
     disk_failures: watch::Sender<String>,
 }
@@ -100,6 +105,7 @@ impl CommandWorker {
             slots: Semaphore::new(slot_count.get().into()),
             slot_count: slot_count.get().into(),
             directory_token: Arc::default(),
+            running_token: Arc::default(),
             disk_failures: watch::Sender::default(),
         })
     }
@@ -134,8 +140,9 @@ impl CommandWorker {
             let _slots = self.slots.acquire_many(if is_exclusive { self.slot_count } else { 1 }).await;
             self.check_disk().await?;
             if required_bytes > 0 {
-                self.check_required_space(required_bytes).await?;
+                self.wait_for_space(required_bytes).await?;
             }
+            let _running_token = self.running_token.clone();
             tokio::select! {
                 outputs = produce_result => outputs,
                 error = repeat_check(DISK_CHECK_INTERVAL, || self.check_disk()) => Err(error),
@@ -148,6 +155,20 @@ impl CommandWorker {
                 Err(BuildError::Interrupted { cause: error.to_string(), used_bytes: size.unwrap_or(Ok(0))? })
             }
             (outputs, _) => outputs,
+        }
+    }
+
+    /// Like [`Self::check_required_space`], but waits for the files of finished jobs, such as the one that had the slot.
+    async fn wait_for_space(&self, required_bytes: u64) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            let has_finished_jobs = Arc::strong_count(&self.directory_token) > Arc::strong_count(&self.running_token);
+            match self.check_required_space(required_bytes).await {
+                Err(BuildError::SpaceInUse) if has_finished_jobs && start.elapsed() < CLEANUP_TIMEOUT => {
+                    tokio::time::sleep(CLEANUP_CHECK_INTERVAL).await
+                }
+                result => return result,
+            }
         }
     }
 
@@ -354,6 +375,7 @@ mod tests {
             slots,
             slot_count: 0,
             directory_token: Arc::default(),
+            running_token: Arc::default(),
             disk_failures,
         };
         let other_job = worker.abandon_if_disk_fails(std::future::pending::<Result<()>>());

@@ -12,6 +12,7 @@ use crate::{
     error::{Backoff, retry_operation},
     input_list::pack_inputs,
     member::{abandon_if_suspect, get_member, wait_for_member},
+    placement::avoid_member,
     run_transfers,
     scheduler::Execution,
 };
@@ -63,7 +64,7 @@ impl Client {
                 Err(error @ BuildError::Missing(_)) => return Err(BuildError::Unavailable(error.to_string())),
                 Err(error) if error.is_transient() => {
                     attempts.backoff.reset_after_outage(&scheduler.reference, start);
-                    attempts.avoided_ids.extend(Some(scheduler.id).filter(|id| !attempts.avoided_ids.contains(id)));
+                    avoid_member(&mut attempts.avoided_ids, scheduler.id);
                     self.schedulers.record_failure(scheduler.id);
                     return Err(error);
                 }

@@ -378,6 +378,18 @@ async fn client_reports_no_miss_while_it_cannot_read_a_new_uri_file() {
 }
 
 #[tokio::test]
+async fn client_confirms_writes_after_one_of_its_list_directories_is_removed() {
+    let (Fixture { cluster, directory, .. }, node) = (&Fixture::start().await, Node::builder().start().await.unwrap());
+    let (uri_directory, mut paths) = (directory.path().join("uris"), list_uri_files(&cluster.shards));
+    fs::create_dir(&uri_directory).and_then(|()| fs::copy(&paths[0], uri_directory.join("first.uri"))).unwrap();
+    paths.push(uri_directory.clone());
+    let client = Client::watch_lists(&node, paths, list_uri_files(&cluster.schedulers)).await.unwrap();
+    fs::remove_dir_all(uri_directory).unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    upload_input(&client, "input", "content").await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "a slow list stops every write")]
 async fn client_confirms_a_write_although_each_reading_of_its_list_takes_over_two_seconds() {
     const PERIOD: Duration = Duration::from_secs(10);

@@ -22,6 +22,9 @@ use tokio::io::AsyncWriteExt;
 
 use crate::fixture::*;
 
+/// Another list can get a new shard 2 s later, and its client can rely on the previous reading for 2 s more.
+const JOIN_DELAY: Duration = Duration::from_secs(4);
+
 /// Counts the calls that a node makes for single keys, unlike those for each shard process and list.
 #[derive(Default)]
 struct SearchCounter(AtomicUsize);
@@ -270,7 +273,7 @@ async fn shard_that_returns_to_the_list_gets_no_blob_at_first() {
             break;
         }
     }
-    assert!(start.elapsed() >= Duration::from_secs(2));
+    assert!(start.elapsed() >= JOIN_DELAY);
 }
 
 #[tokio::test]
@@ -471,7 +474,7 @@ async fn client_that_starts_confirms_nothing_at_first() {
         client.execute_job(&job).map_ok(drop).boxed_local(),
     ];
     let durations = join_all(writes.map(|write| write.map(|result| result.map(|()| start.elapsed()).unwrap()))).await;
-    assert!(durations.iter().all(|&duration| duration >= Duration::from_secs(2)), "{durations:?}");
+    assert!(durations.iter().all(|&duration| duration >= JOIN_DELAY), "{durations:?}");
 }
 
 #[tokio::test]

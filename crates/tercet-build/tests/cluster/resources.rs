@@ -5,8 +5,14 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use futures_util::future::{join_all, try_join_all};
-use rustix::process::Resource;
+use futures_util::{
+    FutureExt,
+    future::{join_all, try_join_all},
+};
+use rustix::{
+    fs::{CWD, RenameFlags, renameat_with},
+    process::Resource,
+};
 use tercet::{ByteStream, Context, Node, ReplicaSet, Uri};
 use tercet_build::{
     Blob, BuildError, Digest, Job, JobId, JobResult,
@@ -314,16 +320,44 @@ async fn command_that_hides_a_refused_fork_reports_a_lack_of_resources() {
     }
 }
 
+/// Gives a worker 75 MiB beyond its reserve.
+const SMALL_DISK_SCRIPT: &str = r#"exec unshare --map-root-user --mount sh -ec '
+    mkdir -p "$3/tercet-jobs"; mount -t tmpfs -o size=100m tmpfs "$3/tercet-jobs"; exec "$@"' sh "$@""#;
+
+#[tokio::test]
+async fn job_keeps_its_slot_until_a_finished_neighbor_has_freed_its_space() {
+    if !has_user_namespaces() {
+        return eprintln!("skipped: this user cannot create a user namespace");
+    }
+    let create_command = |role: &str| wrap_worker(role, &format!("{SMALL_DISK_SCRIPT} --slots 1"));
+    let Fixture { cluster, directory, .. } =
+        &Fixture::start_commands(1, tempfile::tempdir().unwrap(), create_command).await;
+    let (mut neighbor, job) = (BlockedJob::new(), create_job("true", Vec::new(), &[]));
+    neighbor.job.arguments[2].insert_str(0, "head -c 45M /dev/zero > temporary; ");
+    let [shard_directory, other_directory] = ["shard-0", "other"].map(|name| directory.path().join(name));
+    std::fs::create_dir(&other_directory).unwrap();
+    std::fs::copy(shard_directory.join("node.uri"), other_directory.join("node.uri")).unwrap();
+    let swap_directories =
+        || renameat_with(CWD, &shard_directory, CWD, &other_directory, RenameFlags::EXCHANGE).unwrap();
+    let run_job = async {
+        wait_until(|| neighbor.list_starts().len() == 2).await;
+        // The neighbors end, and keep their files while the shard refuses their outputs.
+        swap_directories();
+        neighbor.unblock();
+        let restore_shard = tokio::time::sleep(std::time::Duration::from_secs(6)).map(|()| swap_directories());
+        tokio::join!(execute_after_interruption(cluster, &job, 45 << 20), restore_shard)
+    };
+    let ((), (execution, ())) = tokio::join!(execute_on_each_worker(cluster, &neighbor.job), run_job);
+    assert_eq!(execution.unwrap().attempt_count, Some(2));
+}
+
 #[tokio::test]
 async fn job_waits_for_the_space_of_its_neighbors_only_if_it_then_fits() {
-    // Each worker has 75 MiB beyond its reserve.
-    const SCRIPT: &str = r#"exec unshare --map-root-user --mount sh -ec '
-        mkdir -p "$3/tercet-jobs"; mount -t tmpfs -o size=100m tmpfs "$3/tercet-jobs"; exec "$@"' sh "$@""#;
     if !has_user_namespaces() {
         return eprintln!("skipped: this user cannot create a user namespace");
     }
     let Fixture { cluster, .. } =
-        &Fixture::start_commands(1, tempfile::tempdir().unwrap(), |role| wrap_worker(role, SCRIPT)).await;
+        &Fixture::start_commands(1, tempfile::tempdir().unwrap(), |role| wrap_worker(role, SMALL_DISK_SCRIPT)).await;
     let (mut neighbor, job) = (BlockedJob::new(), create_job("true", Vec::new(), &[]));
     neighbor.job.arguments[2].insert_str(0, "head -c 45M /dev/zero > temporary; ");
     let run_jobs = async {

@@ -1,6 +1,13 @@
 //! A job is repeated after each outage, and on other nodes than the one that has failed it.
 
-use std::{net::TcpListener, sync::Arc, time::Duration};
+use std::{
+    net::TcpListener,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -130,4 +137,48 @@ async fn job_does_not_return_to_the_worker_that_has_failed_it() {
         scheduler.execute(job_id, job.clone()).timeout(job.timeout).await.unwrap().unwrap();
     }
     isolated.assert_distinct_jobs();
+}
+
+/// A worker that keeps the job `long` forever. It has no space for its first `refusal_count` other jobs.
+struct OccupiedWorker {
+    has_long_job: Arc<AtomicBool>,
+    refusal_count: Mutex<u32>,
+}
+
+impl Worker for OccupiedWorker {
+    async fn run(&self, assignment: Assignment) -> Result<JobResult, BuildError> {
+        if assignment.job.arguments[2] == "long" {
+            self.has_long_job.store(true, Ordering::Relaxed);
+            return std::future::pending().await;
+        }
+        let mut refusal_count = self.refusal_count.lock();
+        *refusal_count = refusal_count.checked_sub(1).ok_or(BuildError::OutputType("the job has run".into()))?;
+        Err(BuildError::SpaceInUse)
+    }
+}
+
+/// A worker that has no space for any job.
+struct SmallWorker;
+
+impl Worker for SmallWorker {
+    async fn run(&self, _: Assignment) -> Result<JobResult, BuildError> {
+        Err(BuildError::InsufficientSpace("the disk is small".into()))
+    }
+}
+
+#[tokio::test]
+async fn job_that_every_worker_has_refused_returns_to_the_busier_one() {
+    let (Fixture { cluster, .. }, has_long_job) = (&Fixture::start().await, Arc::<AtomicBool>::default());
+    let (host, node) = tokio::try_join!(Node::bind("127.0.0.1:0"), Node::bind("127.0.0.1:0")).unwrap();
+    let occupied =
+        WorkerRef::new(&host, OccupiedWorker { has_long_job: has_long_job.clone(), refusal_count: 3.into() });
+    let uris = [host.publish("worker", &occupied), node.publish("worker", &WorkerRef::new(&node, SmallWorker))];
+    let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
+    let workers = ReplicaSet::new(&node, uris.map(Result::unwrap));
+    let scheduler = SchedulerRef::new(&node, LeastLoadScheduler::new(shards, workers));
+    let [long_job, job] = ["long", "short"].map(|script| create_job(script, Vec::new(), &[]));
+    let _long_call = scheduler.execute(0, long_job).timeout(job.timeout);
+    wait_until(|| has_long_job.load(Ordering::Relaxed)).await;
+    let result = scheduler.execute(1, job.clone()).timeout(job.timeout).await.unwrap();
+    assert!(matches!(result, Err(BuildError::OutputType(_))), "{result:?}");
 }
