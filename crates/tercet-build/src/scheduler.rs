@@ -128,6 +128,7 @@ impl LeastLoadScheduler {
         match &result {
             // That has emptied the worker's disk, so it goes before those that have refused the job.
             Err(BuildError::Interrupted { used_bytes, .. }) => {
+                constraints.avoided_ids.retain(|&id| id != worker_id);
                 constraints.required_bytes = constraints.required_bytes.max(*used_bytes)
             }
             // The worker may be the only one that lacks a resource, or that does not reach a shard.

@@ -87,10 +87,15 @@ fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<bool> {
             Ok(entry) => _ = uris.insert(file, entry),
             Err(error) => {
                 let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
-                let is_removed = has_other_files && directories.contains(&file) && kind == Some(ErrorKind::NotFound);
-                is_complete &= is_removed
-                    || uris.contains_key(&file)
-                    || matches!(kind, Some(ErrorKind::InvalidData | ErrorKind::IsADirectory));
+                is_complete &= uris.contains_key(&file)
+                    || match kind {
+                        Some(ErrorKind::NotFound) => has_other_files && directories.contains(&file),
+                        // A copy to a full disk leaves an empty file.
+                        Some(ErrorKind::InvalidData) => {
+                            !file.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() == 0)
+                        }
+                        kind => kind == Some(ErrorKind::IsADirectory),
+                    };
                 warn_of_error(&error);
             }
         }

@@ -139,9 +139,14 @@ impl Client {
             abandon_if_suspect(&shard, shard.discard_record(lookup.key, record.version)).await
         };
         let failed_ids = ids.into_iter().zip(results).filter(|(_, result)| result.is_err()).map(|(id, _)| id);
-        join_all(Vec::from_iter(failed_ids.filter(|id| lookup.holder_ids.contains(id))).into_iter().map(&discard_copy))
-            .await;
-        Ok(())
+        let stale_ids =
+            Vec::from_iter(failed_ids.filter(|&id| lookup.holder_ids.contains(&id) && !self.shards.has_left(id)));
+        // A restore of the other shards would make a remaining copy the latest. Only a failed disk may keep one.
+        let results = join_all(stale_ids.into_iter().map(&discard_copy)).await;
+        results
+            .into_iter()
+            .find(|result| is_different && !matches!(result, Ok(()) | Err(BuildError::Io(_))))
+            .unwrap_or(Ok(()))
     }
 
     /// Returns whether a shard that can hold `key` has already outlasted the retries of a lookup, and still fails.

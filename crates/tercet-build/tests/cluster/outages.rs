@@ -363,11 +363,21 @@ async fn watch_first_shard(Fixture { cluster, directory, .. }: &Fixture) -> (Cli
 
 #[tokio::test]
 async fn client_reports_no_miss_while_it_cannot_read_a_new_uri_file() {
+    // A link to itself cannot be read, also by root.
+    search_during_failed_join(|path| std::os::unix::fs::symlink(path, path)).await;
+}
+
+#[tokio::test]
+async fn client_reports_no_miss_while_a_new_uri_file_is_empty() {
+    search_during_failed_join(|path| fs::write(path, "")).await;
+}
+
+/// Searches for a blob on a shard whose URI file is at first what `create_file` leaves.
+async fn search_during_failed_join(create_file: fn(&Path) -> std::io::Result<()>) {
     let fixture = &Fixture::start_shards(2).await;
     let (client, uri_directory) = watch_first_shard(fixture).await;
-    // A link to itself cannot be read, also by root.
     let path = uri_directory.join("second.uri");
-    std::os::unix::fs::symlink(&path, &path).unwrap();
+    create_file(&path).unwrap();
     upload_input(&connect_to_shards(&fixture.cluster, 1..2).await, "input", "content").await;
     let digests = [hash_text("content")];
     let (blobs, ()) = tokio::join!(client.find_blobs(&digests), async {

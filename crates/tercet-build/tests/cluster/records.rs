@@ -2,8 +2,10 @@
 
 use std::{fs, path::PathBuf};
 
+use parking_lot::Mutex;
 use rustix::process::Resource;
-use tercet_build::{Client, Digest};
+use tercet::{CallInfo, Interceptor, Node};
+use tercet_build::{Client, Digest, cluster::list_uri_files, role::load_uris};
 
 use crate::fixture::*;
 
@@ -144,4 +146,58 @@ async fn replacement_that_fails_leaves_the_confirmed_record() {
     limit_node(&directory.path().join("shard-0"), Resource::Fsize, 10_000);
     client.write_record(key, vec![1; 20_000].into()).await.unwrap_err();
     assert_eq!(client.read_record(key).await.unwrap().unwrap(), "confirmed");
+}
+
+/// Refuses one call for each of its methods, like a shard that is briefly down.
+struct CallRefuser(Mutex<Vec<&'static str>>);
+
+impl Interceptor for CallRefuser {
+    fn before_call(&self, info: &mut CallInfo) -> Result<(), String> {
+        let mut methods = self.0.lock();
+        let index = methods.iter().position(|&method| method == info.method());
+        index.map_or(Ok(()), |index| Err(format!("{} is refused", methods.remove(index))))
+    }
+}
+
+/// Writes a record to two shards, awaits `replace_record`, and copies the first files back into the existing ones.
+async fn restore_in_place(fixture: &Fixture, key: Digest, replace_record: impl Future<Output = ()>) {
+    fixture.client.write_record(key, "old".into()).await.unwrap();
+    let paths = [0, 1].map(|index| locate_record(fixture, index, key));
+    let copies = paths.each_ref().map(|path| fs::read(path).unwrap());
+    replace_record.await;
+    paths.iter().zip(copies).for_each(|(path, copy)| fs::write(path, copy).unwrap());
+    assert_eq!(
+        connect_client(&fixture.cluster).await.read_record(key).await.unwrap(),
+        None,
+        "the replaced record has returned"
+    );
+}
+
+#[tokio::test]
+async fn restore_in_place_is_a_miss_although_a_shard_was_down_during_the_replacement() {
+    let (fixture, key) = (&Fixture::start_shards(2).await, hash_text("key"));
+    let [shards, schedulers] =
+        [&fixture.cluster.shards, &fixture.cluster.schedulers].map(|role| load_uris(&list_uri_files(role)).unwrap());
+    let refuser = CallRefuser(vec!["write_record", "discard_record"].into());
+    let node = Node::builder().interceptor(refuser).start().await.unwrap();
+    let writer = Client::connect(&node, &shards, &schedulers).await.unwrap();
+    // The first attempt at a record confirms nothing until the shards have joined.
+    let replace_record = async {
+        upload_input(&writer, "input", "content").await;
+        writer.write_record(key, "new".into()).await.unwrap();
+    };
+    restore_in_place(fixture, key, replace_record).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replaced record has returned")]
+async fn restore_in_place_is_a_miss_although_a_read_only_shard_has_kept_the_replaced_record() {
+    let (fixture, key) = (&Fixture::start_shards(2).await, hash_text("key"));
+    let replace_record = async {
+        // This leaves the first shard's file as a read-only disk does.
+        let snapshot = RecordSnapshot::create(fixture.directory.path(), 0..1, key);
+        fixture.client.write_record(key, "new".into()).await.unwrap();
+        snapshot.restore_files();
+    };
+    restore_in_place(fixture, key, replace_record).await;
 }

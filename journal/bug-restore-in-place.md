@@ -1,0 +1,14 @@
+# A replaced result returned after all shards were restored over their directories
+
+Found by a model that tested the operator's tools. One of three shards was down for the end of an `Execute` with `skip_cache_lookup`, and all were later restored with `cp -a`.
+
+**Cause.** The replacement was confirmed although that shard kept the original file of the old result. `cp` writes into an existing file, so it still passed for the original, and no shard had a later one.
+
+**Fix.** A replacement is repeated until each listed shard that had a copy has answered. Making any restored copy a miss was rejected: moving one of three shards would empty the cache.
+
+**Cost.** A replacement fails with `UNAVAILABLE` if such a shard goes down after the lookup and stays down for 30 s. It already did if the shard was down earlier.
+
+**Open.** A read-only or stalled disk keeps its old file, and must not stop replacements. The manual has the operator restore into empty directories, which is safe.
+
+**Tests.** `restore_in_place_is_a_miss_although_a_shard_was_down_during_the_replacement`.
+`restore_in_place_is_a_miss_although_a_read_only_shard_has_kept_the_replaced_record` is expected to fail.
