@@ -125,6 +125,7 @@ pub fn finish_fork_in_child() -> BTreeMap<usize, u64> {
     GENERATION.fetch_add(1, Ordering::Relaxed);
     crate::exit::forget_other_threads();
     crate::stall::stop_stall_detection();
+    crate::operation::CHECKS_SIGNALS.set(true);
     let entries = SOCKETS.iter().filter_map(OnceBox::get).flat_map(|segment| (segment.len() - 1..).zip(segment));
     let inodes = entries.map(|(descriptor, inode)| (descriptor, inode.swap(0, Ordering::Relaxed)));
     inodes.filter(|&(_, inode)| inode != 0).collect()

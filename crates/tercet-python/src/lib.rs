@@ -48,7 +48,7 @@ mod _native {
         messages::{MessageReader, MessageWriter},
         node::{NativeNode, NodeKey, load_uri, save_uri},
         notifier::Notifier,
-        operation::Operation,
+        operation::{Operation, disable_signal_checks},
         reconnecting::Reconnecting,
         reference::{Reference, Revoker},
         request::{Context, Request},

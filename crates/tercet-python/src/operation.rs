@@ -1,5 +1,6 @@
 //! A Rust future that Python can await or block on.
 
+use std::cell::Cell;
 use std::future::Future;
 use std::io;
 use std::sync::Arc;
@@ -25,6 +26,16 @@ use crate::stall::record_wait;
 
 /// Longest delay before a blocked thread handles a signal such as SIGINT.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+thread_local! {
+    pub static CHECKS_SIGNALS: Cell<bool> = const { Cell::new(true) };
+}
+
+/// Lets this thread wait without taking the GIL in between. It must be neither the main thread nor a handler's.
+#[pyfunction]
+pub fn disable_signal_checks() {
+    CHECKS_SIGNALS.set(false);
+}
 
 /// Work that completes later. Await it, pass it to `asyncio.create_task`, or call `wait` to block the thread.
 ///
@@ -85,7 +96,9 @@ impl Operation {
                 return result?.to_python(py);
             }
             let parked_at = Instant::now();
-            py.detach(|| thread::park_timeout(SIGNAL_CHECK_INTERVAL));
+            py.detach(
+                || if CHECKS_SIGNALS.get() { thread::park_timeout(SIGNAL_CHECK_INTERVAL) } else { thread::park() },
+            );
             record_wait(py, parked_at.elapsed())?;
             py.check_signals().inspect_err(|_| self.cancel_wait())?;
         }

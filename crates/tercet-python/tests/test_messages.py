@@ -2,15 +2,20 @@
 
 import asyncio
 import contextlib
+import contextvars
+import io
 import itertools
 import sys
 import threading
-from collections.abc import Callable, Iterator
+import time
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 import tercet
+from objects import wait_until
 
 ReceiveStream = Callable[[object], tercet.Call]
 
@@ -295,3 +300,44 @@ async def test_relay_of_a_closed_stream_does_not_look_complete(receive: ReceiveS
     with pytest.raises(tercet.StreamError, match="interrupted"):
         async for _ in relayed:
             pass
+
+
+def test_threads_of_an_unread_source_do_not_wake_up() -> None:
+    def count_context_switches() -> list[list[str]]:
+        statuses = [Path(f"/proc/self/task/{thread.native_id}/status").read_text() for thread in threads]
+        return [[line for line in status.splitlines() if "ctxt_switches" in line] for status in statuses]
+
+    earlier_threads = set(threading.enumerate())
+    with contextlib.closing(tercet.MessageStream(io.BytesIO(1000 * b"line\n"))):
+        threads = [thread for thread in set(threading.enumerate()) - earlier_threads if thread.name == "tercet-source"]
+        assert len(threads) == 2
+        for _ in range(20):
+            counts = count_context_switches()
+            time.sleep(0.5)
+            if count_context_switches() == counts:
+                return
+        pytest.fail("the threads ran in each interval of 0.5 s")
+
+
+async def test_source_is_closed_in_the_context_in_which_it_ran() -> None:
+    variable, values = contextvars.ContextVar("variable", default="default"), []
+
+    async def generate_values() -> AsyncIterator[str]:
+        token = variable.set("source")
+        try:
+            while True:
+                yield variable.get()
+        finally:
+            variable.reset(token)
+            values.append(variable.get())
+
+    stream = tercet.MessageStream(generate_values())
+    assert await anext(stream) == "source"
+    stream.close()
+    await wait_until(lambda: values == ["default"])
+
+
+def test_blocking_source_has_the_context_variables_of_its_creator() -> None:
+    variable = contextvars.ContextVar("variable", default="default")
+    variable.set("creator")
+    assert list(tercet.MessageStream(variable.get() for _ in range(1))) == ["creator"]

@@ -10,12 +10,12 @@ import threading
 import weakref
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
 from contextlib import suppress
-from contextvars import ContextVar
+from contextvars import ContextVar, copy_context
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from tercet._errors import ApplicationError, ForkedProcessError, format_exception
 from tercet._event_loop import get_driver
-from tercet._native import InterruptWatch, MessageReader, MessageWriter, Operation
+from tercet._native import InterruptWatch, MessageReader, MessageWriter, Operation, disable_signal_checks
 
 T = TypeVar("T")
 
@@ -108,13 +108,16 @@ class _BlockingSource:
         self._interrupt_watch = InterruptWatch() if _is_pipe(source) else None
 
     def start_threads(self) -> None:
-        sender = threading.Thread(target=self._send_messages, name="tercet-source", daemon=True)
+        sender = threading.Thread(
+            target=copy_context().run, args=(self._send_messages,), name="tercet-source", daemon=True
+        )
         sender.start()
         if hasattr(self._source, "close") and not inspect.isgenerator(self._source):  # A running one refuses `close`.
             arguments = (self._writer.closed(), sender)
             threading.Thread(target=self._close_if_blocked, args=arguments, name="tercet-source", daemon=True).start()
 
     def _send_messages(self) -> None:
+        disable_signal_checks()
         generator = self._source if inspect.isgenerator(self._source) else None
         try:
             while True:
@@ -135,6 +138,7 @@ class _BlockingSource:
             self._close_source()
 
     def _close_if_blocked(self, closed: Operation[None], sender: threading.Thread) -> None:
+        disable_signal_checks()
         closed.wait()
         sender.join(_CLOSE_DELAY_SECONDS)
         self._close_source()
@@ -176,8 +180,9 @@ async def _send_async(source: AsyncIterator[object], writer: MessageWriter) -> N
 
 async def _send_until_closed(source: AsyncIterator[object], writer: MessageWriter) -> None:
     """Also ends a source that is waiting for its next message when the receiver stops."""
+    context = copy_context()  # The source's clean-up may reset the variables that it has set.
     tasks: list[asyncio.Task[Any]] = [
-        asyncio.create_task(work) for work in (_send_async(source, writer), writer.closed())
+        asyncio.create_task(work, context=context) for work in (_send_async(source, writer), writer.closed())
     ]
     try:
         await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -186,5 +191,9 @@ async def _send_until_closed(source: AsyncIterator[object], writer: MessageWrite
         for task in tasks:
             task.cancel()
         await asyncio.wait(tasks)
-        if hasattr(source, "aclose"):
-            await source.aclose()
+        await asyncio.create_task(_close_async(source), context=context)
+
+
+async def _close_async(source: AsyncIterator[object]) -> None:
+    if hasattr(source, "aclose"):
+        await source.aclose()
