@@ -16,6 +16,7 @@ import pytest
 
 import tercet
 from objects import wait_until
+from scripts import run_script
 
 ReceiveStream = Callable[[object], tercet.Call]
 
@@ -341,3 +342,21 @@ def test_blocking_source_has_the_context_variables_of_its_creator() -> None:
     variable = contextvars.ContextVar("variable", default="default")
     variable.set("creator")
     assert list(tercet.MessageStream(variable.get() for _ in range(1))) == ["creator"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the blocked read holds the lock of the file's buffer")
+@pytest.mark.parametrize("last_statement", ["stream.close(); time.sleep(2); os._exit(not source.closed)", "sys.exit()"])
+def test_buffered_file_of_a_quiet_pipe_can_be_closed(last_statement: str) -> None:
+    process = run_script(f"""
+        import resource, select, time
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        reader, writer = os.pipe()
+        os.dup2(reader, 0)
+        os.write(writer, b"incomplete line")
+        source = sys.stdin.buffer
+        stream = tercet.MessageStream(source)
+        while select.select([reader], [], [], 0)[0]:
+            time.sleep(0.01)
+        {last_statement}
+    """)
+    assert process.returncode == 0, process.stderr
