@@ -14,6 +14,7 @@ pub mod links;
 mod liveness;
 mod lying_giver;
 mod order;
+mod pipelines;
 mod replays;
 mod retention;
 mod sessions;

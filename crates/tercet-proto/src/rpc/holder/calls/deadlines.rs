@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use crate::rpc::frame::{CallFlags, CallUpdate};
-use crate::rpc::holder::HolderTimer;
-use crate::rpc::holder::call::{Call, Delivery};
+use crate::rpc::holder::call::{Call, Delivery, Evidence};
+use crate::rpc::holder::{HolderTimer, State};
 use crate::rpc::partition::{Tables, Task};
 use crate::time::Timer;
-use crate::{CallError, CallId, Config, RejectReason, StreamError, StreamId, Time, UnknownReason};
+use crate::{CallId, Config, RejectReason, StreamError, StreamId, Time, UnknownReason};
 
 const CHECKS_PER_RETENTION: u32 = 16;
 
@@ -95,7 +95,7 @@ impl Tables {
             self.outbox.schedule_reference(reference);
         }
         match is_parked {
-            true if is_required => self.report_outcome(id, Err(CallError::OutcomeUnknown(reason))),
+            true if is_required => self.report_unknown_outcome(id, reason),
             true => {}
             false => self.abandon_call(id, reason, &StreamError::Timeout { timeout }),
         }
@@ -103,7 +103,31 @@ impl Tables {
             call if call.has_handler_timeout() => call.flags = flags,
             call => call.update_host(&mut self.outbox, CallUpdate::Expire),
         }
-        is_unsent.then(|| self.retain_unsent_call(id))
+        [is_unsent.then(|| self.retain_unsent_call(id)), self.retain_promise(id)].into_iter().flatten().min()
+    }
+
+    /// Breaks the promise that an expired call has kept, once the call has had its timeout and the retention to run.
+    /// Returns when to check again.
+    fn retain_promise(&mut self, id: CallId) -> Option<Time> {
+        let (now, call) = (self.now, &self.calls.entries[id]);
+        call.promise.filter(|_| call.is_listed())?;
+        let (reference, retention) =
+            (&mut self.references[call.reference], compute_retention(&self.config, call.timeout));
+        let next_check = now + retention / CHECKS_PER_RETENTION;
+        // The host ends the wait of a call that cannot start.
+        let is_blocked = call.is_unsent()
+            || (reference.error().is_none() && !matches!(reference.state, State::Confirmed { is_open: true }))
+            || reference.calls.find_first_pending(|id| self.calls.entries[id].is_pending()) < call.position;
+        let call = &mut self.calls.entries[id];
+        if is_blocked {
+            call.blocked_until = next_check;
+        }
+        let deadline =
+            call.progress_at.max(call.blocked_until).max(reference.calls.progress_at) + call.timeout + retention;
+        if deadline <= now {
+            self.break_promise(id, Evidence::None);
+        }
+        (now < deadline).then_some(deadline.min(next_check))
     }
 
     /// Keeps an expired call that a gift or a later call must not overtake, and asks the host to break its

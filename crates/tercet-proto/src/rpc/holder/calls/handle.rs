@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{UnreadError, compute_retention};
 use crate::rpc::frame::{CallFlags, CallUpdate};
-use crate::rpc::holder::Call;
+use crate::rpc::holder::{Call, Evidence};
 use crate::rpc::partition::{Tables, Task};
 use crate::{CallError, CallId, ReferenceError, StreamError, Time, UnknownReason};
 
@@ -131,6 +131,7 @@ impl CallHandle<'_> {
                 // A call that has timed out unsent while nobody waited for it has kept its streams.
                 false => self.tables.fail_call_streams(self.id, &error),
             }
+            self.tables.break_promise(self.id, Evidence::None);
             self.tables.calls.set_drain_delay(self.id, false);
             self.tables.calls.entries[self.id].flags.set(CallFlags::CANCELLED, true);
             self.tables.calls[self.id].update_host(&mut self.tables.outbox, CallUpdate::Cancel);

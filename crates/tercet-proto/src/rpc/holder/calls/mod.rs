@@ -173,6 +173,8 @@ impl Tables {
         }
         // A broken reference already fails its later calls and gifts.
         let is_dropped = reason.is_some_and(|reason| !matches!(reason, RejectReason::BrokenReference(_)));
+        let is_unknown = matches!(result, Err(CallError::OutcomeUnknown(_)));
+        self.break_promise(id, if is_unknown { Evidence::None } else { Evidence::NONE_STARTED });
         match result {
             result if self.calls[id].is_pending() => self.report_outcome(id, result),
             Ok(late_result) => self.release_message(late_result),
@@ -213,7 +215,27 @@ impl Tables {
         let Some(call) = self.calls.find_pending(id) else { return };
         call.flags.set(CallFlags::CANCELLED, true);
         self.fail_call_streams(id, stream_error);
+        self.report_unknown_outcome(id, reason);
+    }
+
+    /// The promise of a call that nobody awaits, and that must still run, is kept for the detached calls on it.
+    fn report_unknown_outcome(&mut self, id: CallId, reason: UnknownReason) {
+        let call = &self.calls[id];
+        let has_detached_calls = |promise: ReferenceId| {
+            let list = &self.references[promise].calls;
+            list.sent().chain(list.unsent()).any(|id| self.calls[id].is_detached())
+        };
+        if !(call.is_ignored && call.deadline() < Time::MAX && call.promise.is_some_and(has_detached_calls)) {
+            self.break_promise(id, Evidence::None);
+        }
         self.report_outcome(id, Err(CallError::OutcomeUnknown(reason)));
+    }
+
+    #[inline]
+    pub fn break_promise(&mut self, id: CallId, evidence: Evidence) {
+        if let Some(promise) = self.take_promise(id) {
+            self.outbox.push(Task::BreakPromise(promise, evidence));
+        }
     }
 
     fn fail_call_streams(&mut self, id: CallId, error: &StreamError) {
@@ -223,10 +245,10 @@ impl Tables {
     #[inline]
     fn report_outcome(&mut self, id: CallId, result: Result<IncomingMessage, CallError>) {
         let Calls { entries, counters, pending_count, unread_errors, .. } = &mut self.calls;
-        let (count, evidence) = match result {
-            Ok(_) => (&mut counters.calls_completed, Evidence::NONE_STARTED),
-            Err(CallError::NotExecuted(_)) => (&mut counters.calls_not_executed, Evidence::NONE_STARTED),
-            Err(CallError::OutcomeUnknown(_)) => (&mut counters.calls_unknown, Evidence::None),
+        let count = match result {
+            Ok(_) => &mut counters.calls_completed,
+            Err(CallError::NotExecuted(_)) => &mut counters.calls_not_executed,
+            Err(CallError::OutcomeUnknown(_)) => &mut counters.calls_unknown,
         };
         *count += 1;
         *pending_count -= 1;
@@ -237,9 +259,6 @@ impl Tables {
             let is_abandoned = call.delivery != Delivery::Ended;
             unread_errors
                 .insert(id, UnreadError { reference, position, error: error.clone(), is_dropped: false, is_abandoned });
-        }
-        if let Some(promise) = call.promise.take() {
-            self.outbox.push(Task::BreakPromise(promise, evidence));
         }
         self.outbox.emit(Event::CallEnded { call: id, result });
     }

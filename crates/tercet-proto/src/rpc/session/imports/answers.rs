@@ -6,7 +6,7 @@ use crate::rpc::frame::{ExportFrame, ImportFrame, encode_with_prefix};
 use crate::rpc::holder::{Capability, Evidence, State};
 use crate::rpc::ids::{CallName, Position, Waiver};
 use crate::rpc::message::{Message, Payload, compute_charge};
-use crate::rpc::partition::{HolderMessage, Tables, Task};
+use crate::rpc::partition::{HolderMessage, Tables};
 use crate::rpc::session::context::{StreamOwner, create_stream_terms};
 use crate::stream::ChannelKind;
 use crate::*;
@@ -55,9 +55,7 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
         }
         ImportFrame::Failure { call, error } => {
             let id = take_answered_call(context, call, false)?;
-            if let Some(promise) = context.tables.take_promise(id) {
-                context.tables.outbox.push(Task::BreakPromise(promise, Evidence::NONE_STARTED));
-            }
+            context.tables.break_promise(id, Evidence::NONE_STARTED);
             context.tables.end_call(id, Err(error));
         }
         ImportFrame::Dropped { call, reason, stops_queue } => handle_dropped(context, call, reason, stops_queue),

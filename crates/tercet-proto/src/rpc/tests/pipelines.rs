@@ -1,0 +1,101 @@
+//! Detached calls on the promise of a detached call, which both outlast their timeouts.
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const RETENTION: Duration = Duration::from_secs(100);
+
+/// Detaches a call with `timeout`, and `call_count` calls on its promise. Returns that call and the promise.
+fn detach_pipeline(
+    network: &mut Network,
+    reference: ReferenceId,
+    timeout: Option<Duration>,
+    call_count: u8,
+) -> (CallId, ReferenceId) {
+    let call = OutgoingCall { timeout, returns_reference: true, ..OutgoingCall::default() };
+    let (id, promise) = network.endpoints[CALLER].reference(reference).start_call(call).unwrap();
+    network.endpoints[CALLER].call(id).detach();
+    for index in 0..call_count {
+        let id = network.start_call(promise.unwrap(), create_call(vec![index]));
+        network.endpoints[CALLER].call(id).detach();
+    }
+    (id, promise.unwrap())
+}
+
+fn is_broken(network: &mut Network, promise: ReferenceId) -> bool {
+    network.endpoints[CALLER].reference(promise).poll_ready() == Poll::Ready(Err(ReferenceError::PipelineFailed))
+}
+
+fn list_payloads(network: &mut Network, host: usize) -> Vec<u8> {
+    network.answer_requests(host).iter().map(|request| request.message.payload[0]).collect()
+}
+
+#[test]
+fn run_a_detached_pipeline_behind_a_long_call() {
+    // The longer payload leaves no credit for the pipeline.
+    for (timeout, job_bytes) in [(None, 0), (None, 40_000), (Some(SECOND), 0), (Some(SECOND), 40_000)] {
+        let host_config = Config { max_buffered_bytes_per_peer: 64 << 10, ..Config::default() };
+        let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
+        let reference = network.obtain_reference(CALLER, HOST);
+        network.start_call(reference, OutgoingCall { timeout: Some(600 * SECOND), ..create_call(vec![0; job_bytes]) });
+        let (_, promise) = detach_pipeline(&mut network, reference, timeout, 3);
+        let job = network.take_request(HOST).unwrap();
+        network.run_for(650 * SECOND);
+        network.endpoints[HOST].request(job.id).finish(Ok(OutgoingMessage::default()));
+        let creation = network.take_request(HOST).unwrap();
+        network.run_for(20 * SECOND);
+        network.return_new_object(HOST, &creation);
+        assert_eq!(list_payloads(&mut network, HOST), [0, 1, 2], "timeout={timeout:?}, job_bytes={job_bytes}");
+        assert_eq!(network.endpoints[CALLER].reference(promise).poll_ready(), Poll::Ready(Ok(())));
+    }
+}
+
+#[test]
+fn run_a_detached_pipeline_at_another_host_after_a_partition() {
+    let mut network = Network::new(&Config::default());
+    let (reference, result) = (network.obtain_reference(CALLER, CALLEE), network.obtain_reference(CALLEE, HOST));
+    network.isolated = Some(CALLER);
+    let (_, promise) = detach_pipeline(&mut network, reference, None, 3);
+    network.endpoints[CALLER].reference(promise).release();
+    network.run_for(45 * SECOND);
+    network.isolated = None;
+    network.run_until(|network| !network.requests[CALLEE].is_empty());
+    let creation = network.take_request(CALLEE).unwrap();
+    network.endpoints[CALLEE].request(creation.id).finish(Ok(create_gift_call(result.into()).message));
+    assert_eq!(list_payloads(&mut network, HOST), [0, 1, 2]);
+}
+
+#[test]
+fn break_the_promise_of_a_hung_call_after_its_timeout_or_the_retention_of_its_detached_calls() {
+    let timeout = Config::default().call_timeout;
+    for (call_count, expected) in [(0, timeout), (1, timeout + RETENTION)] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        let (_, promise) = detach_pipeline(&mut network, reference, None, call_count);
+        network.run_for(expected - SECOND);
+        assert!(!is_broken(&mut network, promise), "call_count={call_count}");
+        network.run_for(2 * SECOND);
+        assert!(is_broken(&mut network, promise), "call_count={call_count}");
+    }
+}
+
+#[test]
+fn break_a_retained_promise_once_its_call_ends_without_a_reference_or_is_cancelled() {
+    let triggers: [fn(&mut Network, CallId, &Request); 4] = [
+        |network, _, request| network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default())),
+        |network, _, request| network.endpoints[HOST].request(request.id).finish(Err(RequestError::UnknownMethod)),
+        |network, _, request| _ = network.endpoints[HOST].evict(request.caller),
+        |network, id, _| network.endpoints[CALLER].call(id).cancel(),
+    ];
+    for (index, trigger) in triggers.into_iter().enumerate() {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        let (id, promise) = detach_pipeline(&mut network, reference, None, 1);
+        let creation = network.take_request(HOST).unwrap();
+        network.run_for(40 * SECOND);
+        assert!(network.endpoints[CALLER].reference(promise).poll_ready().is_pending());
+        trigger(&mut network, id, &creation);
+        network.run_for(SECOND);
+        assert!(matches!(network.endpoints[CALLER].reference(promise).poll_ready(), Poll::Ready(Err(_))), "{index}");
+    }
+}
