@@ -130,7 +130,12 @@ impl MemoryAccount {
     /// Like [`Self::check`], for arguments whose wait has stalled, perhaps because their sender waits for this node.
     pub fn check_stalled_arguments(&self, byte_count: usize) -> Result<(), LimitError> {
         let is_sending = self.quota.root().sender_count.load(Relaxed) > 0;
-        if is_sending && self.fits_reserve(byte_count) { Ok(()) } else { self.check(byte_count) }
+        if is_sending { self.check_in_reserve(byte_count) } else { self.check(byte_count) }
+    }
+
+    /// Like [`Self::check`], for bytes that may take all of the reserve but the guaranteed shares.
+    pub fn check_in_reserve(&self, byte_count: usize) -> Result<(), LimitError> {
+        if self.fits_reserve(byte_count) { Ok(()) } else { self.check(byte_count) }
     }
 
     /// Returns whether arguments that fail [`Self::check`] may take the memory that incoming results have freed. If only
@@ -163,7 +168,12 @@ impl MemoryAccount {
 
     /// Checks that a suspect peer may keep what it holds. It yields while streams still have memory.
     pub fn check_retention(&self) -> Result<(), LimitError> {
-        self.check_with_reserve(0, self.maximum() / RESERVE_DIVISOR * 3)
+        self.check_suspect_growth(0)
+    }
+
+    /// Like [`Self::check_retention`], if the session took `byte_count` more bytes.
+    pub fn check_suspect_growth(&self, byte_count: usize) -> Result<(), LimitError> {
+        self.check_with_reserve(byte_count, self.maximum() / RESERVE_DIVISOR * 3)
     }
 
     /// Checks that the session is within its guaranteed share, or the node within its limit.

@@ -190,7 +190,7 @@ impl<T: 'static> Channels<T> {
 
     /// The calls behind a payload can hold the memory for which it waits, so a wait ends once the node serves none.
     fn grant_payloads(&mut self, context: &mut StreamContext) {
-        let (now, call_timeout) = (context.link.now(), context.link.config().call_timeout);
+        let now = context.link.now();
         self.recv.serve_overtaken_streams(context);
         loop {
             while let Some(channel) = self.recv.grant_payload(context, &self.progress) {
@@ -198,7 +198,7 @@ impl<T: 'static> Channels<T> {
             }
             let Some((channel, limit, stalled_since)) = self.recv.find_stalled_payload() else { return };
             let terms = self.progress.terms(Recv(channel));
-            if terms.is_none_or(|terms| now - stalled_since < terms.timeout.min(call_timeout)) {
+            if terms.is_none_or(|terms| now - stalled_since < terms.timeout) {
                 return;
             }
             self.fail(context, Recv(channel), StreamError::Broken(limit.into()));

@@ -165,6 +165,13 @@ impl<T: 'static> Streams<T> {
             channels.progress.record_consumption(key, context.link.now());
         }
     }
+
+    /// A retained incoming payload keeps its memory while the peer is suspect, unless the peer's port is closed.
+    pub fn set_retained(&mut self, context: &mut StreamContext, id: StreamId, is_retained: bool) {
+        if let Some((channels, Recv(channel))) = self.find(context, id) {
+            channels.recv.set_retained(channel, is_retained);
+        }
+    }
 }
 
 /// The session's view of its channels.

@@ -119,6 +119,15 @@ impl QueuedCall {
         }
     }
 
+    /// Lets the channels of a detached call outlast its wait and a silence of its caller.
+    #[inline]
+    pub fn update_channels(&self, context: &mut Context) {
+        self.call.park_streams(context, true);
+        if let Some((id, _)) = self.missing_payload {
+            context.with_streams(|streams, context| streams.set_retained(context, id, self.call.is_detached()));
+        }
+    }
+
     /// Restarts the timeout at the latest packet of `link`. It restarts no further if that packet is older than it.
     pub fn restart_timeout(&mut self, link: &LinkHandle) {
         (self.call.made_at, self.caller_time) = (link.now(), link.latest_peer_time());

@@ -13,6 +13,7 @@ mod limits;
 pub mod links;
 mod liveness;
 mod lying_giver;
+mod memory_waits;
 mod order;
 mod pipelines;
 mod replays;

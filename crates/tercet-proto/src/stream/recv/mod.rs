@@ -60,6 +60,8 @@ struct Receiver {
     window: Option<Window>,
     is_credit_queued: bool,
     is_granted_result: bool,
+    /// Its payload keeps its memory while the sender is suspect.
+    is_retained: bool,
 }
 
 impl Receivers {

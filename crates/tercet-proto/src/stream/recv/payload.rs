@@ -113,6 +113,11 @@ impl Receivers {
         let Receiver { expected_length, limit, .. } = *self.channels.get(channel)?;
         let (length, remainder) = (expected_length? as usize, (expected_length? - limit) as usize);
         let is_result = !progress.is_at_host(Recv(channel));
+        if limit == 0 && must_yield_memory(context, length) {
+            // The wait starts anew once the peer answers.
+            (self.payloads.wait, self.payloads.reservation) = (None, None);
+            return None;
+        }
         if limit == 0 && !self.payloads.poll_memory(context, self.usage().payloads, length, is_result) {
             return None;
         }
@@ -148,12 +153,19 @@ impl Receivers {
         if context.link.is_suspect() || self.usage().payloads == 0 {
             self.payloads.overdraft = None;
         }
-        if context.link.is_suspect() && self.usage().payloads > 0 && context.account.check_retention().is_err() {
+        if self.usage().payloads > 0 && must_yield_memory(context, 0) {
+            let is_port_closed = context.link.is_peer_port_closed();
             for channel in self.channels.list_ids() {
-                self.channels.update(channel, |receiver, _| receiver.payload.as_mut().map(Vec::shrink_to_fit));
+                self.channels.update(channel, |Receiver { payload, is_retained, .. }, _| {
+                    payload.as_mut().filter(|_| !*is_retained || is_port_closed).map(Vec::shrink_to_fit)
+                });
             }
         }
         self.update_account(context);
+    }
+
+    pub fn set_retained(&mut self, channel: ChannelId, is_retained: bool) {
+        self.channels.update(channel, |receiver, _| receiver.is_retained = is_retained);
     }
 
     /// Ignores a payload that has started without credit.
@@ -177,7 +189,7 @@ impl Receivers {
         let end = self.channels.update(id, |receiver, _| {
             let (payload, length) = (receiver.payload.as_mut()?, receiver.expected_length?);
             if let (Some(_), released_bytes @ 1..) = (receiver.initial_end, length as usize - payload.capacity())
-                && let Err(error) = context.account.check(released_bytes)
+                && let Err(error) = context.account.check_in_reserve(released_bytes)
             {
                 return Some(StreamError::Broken(error.into()));
             }
@@ -190,4 +202,9 @@ impl Receivers {
         self.update_account(context);
         end?
     }
+}
+
+/// Whether the peer is suspect while the node is short of the memory that it holds and `byte_count` more.
+fn must_yield_memory(context: &StreamContext, byte_count: usize) -> bool {
+    context.link.is_suspect() && context.account.check_suspect_growth(byte_count).is_err()
 }

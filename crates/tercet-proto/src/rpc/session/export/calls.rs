@@ -19,7 +19,7 @@ impl Export {
     #[inline]
     pub fn enqueue(&mut self, context: &mut Context, queued: QueuedCall) {
         queued.message.streams.iter().for_each(|&id| _ = self.streams.insert(id));
-        queued.call.park_streams(context, true);
+        queued.update_channels(context);
         let half_time = queued.call.made_at + queued.call.timeout / 2;
         self.queue.push(&mut context.tables.spare_queues, queued);
         // An overdue call is not dropped at once, since the same packet may detach it.
@@ -49,7 +49,7 @@ impl Export {
         } else if let Some(queued) = self.queue.find_queued(position) {
             queued.call.apply_update(update);
             queued.awaits_first_update = false;
-            queued.call.park_streams(context, true);
+            queued.update_channels(context);
             match update {
                 CallUpdate::Expire => queued.is_expired = true,
                 CallUpdate::SetTimeout(_) if queued.call.has_streams() => queued.restart_timeout(&context.link),

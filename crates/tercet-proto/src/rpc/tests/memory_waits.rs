@@ -1,0 +1,125 @@
+//! Large arguments at a host whose memory other sessions hold.
+
+use super::*;
+use crate::config::{KIB, MIB};
+use crate::memory::{Category, MemoryAccount, Resource};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MAX_BYTES: usize = 8 * MIB;
+const ARGUMENT_BYTES: usize = 512 * KIB;
+
+/// Returns a reference to the host, and the account of its other sessions.
+fn create_network() -> (Network, ReferenceId, MemoryAccount) {
+    let host_config = Config { max_buffered_bytes: MAX_BYTES, ..Config::default() };
+    let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
+    let reference = network.obtain_reference(CALLER, HOST);
+    let other_account = MemoryAccount::new(&network.endpoints[HOST].0.tables.node.quota);
+    (network, reference, other_account)
+}
+
+fn get_host_usage(network: &Network) -> usize {
+    network.endpoints[HOST].0.tables.node.quota.usage(Resource::Bytes)
+}
+
+#[test]
+fn wait_for_memory_beyond_call_timeout_with_a_longer_timeout_or_a_detached_call() {
+    for (timeout, is_detached) in [(Some(600 * SECOND), false), (None, true)] {
+        let (mut network, reference, mut other_account) = create_network();
+        other_account.set(Category::IncomingCalls, MAX_BYTES);
+        let id = network.start_call(reference, OutgoingCall { timeout, ..create_call(vec![0; ARGUMENT_BYTES]) });
+        is_detached.then(|| network.endpoints[CALLER].call(id).detach());
+        network.run_for(90 * SECOND);
+        assert!(network.requests[HOST].is_empty());
+        drop(other_account);
+        network.run_for(SECOND);
+        assert_eq!(network.answer_requests(HOST).len(), 1, "is_detached={is_detached}: {:?}", network.find_outcome(id));
+    }
+}
+
+/// Makes a call, and returns once the host has allocated its arguments, most of which are still unsent.
+fn start_transfer(network: &mut Network, reference: ReferenceId, detaches_at_start: bool) -> CallId {
+    let id = network.start_call(reference, create_call(vec![0; ARGUMENT_BYTES]));
+    detaches_at_start.then(|| network.endpoints[CALLER].call(id).detach());
+    for index in [CALLER, HOST].into_iter().cycle().take(20) {
+        if get_host_usage(network) < ARGUMENT_BYTES {
+            network.poll_endpoint(index);
+        }
+    }
+    assert!(get_host_usage(network) >= ARGUMENT_BYTES && network.requests[HOST].is_empty());
+    id
+}
+
+/// Cuts the caller off for 6 s, after which the other sessions hold `other_bytes`. Returns whether its call starts.
+fn starts_after_silence(network: &mut Network, other_account: &mut MemoryAccount, other_bytes: usize) -> bool {
+    network.isolated = Some(CALLER);
+    other_account.set(Category::IncomingCalls, MAX_BYTES / 4 * 3);
+    network.run_for(6 * SECOND);
+    other_account.set(Category::IncomingCalls, other_bytes);
+    network.isolated = None;
+    network.run_for(10 * SECOND);
+    !network.requests[HOST].is_empty()
+}
+
+#[test]
+fn keep_the_arguments_of_a_detached_call_whose_caller_is_suspect() {
+    for detaches_at_start in [true, false] {
+        let (mut network, reference, mut other_account) = create_network();
+        let id = start_transfer(&mut network, reference, detaches_at_start);
+        if !detaches_at_start {
+            network.endpoints[CALLER].call(id).detach();
+            [CALLER, HOST, CALLER].into_iter().for_each(|index| network.poll_endpoint(index));
+            assert!(network.requests[HOST].is_empty());
+        }
+        let is_started = starts_after_silence(&mut network, &mut other_account, MAX_BYTES);
+        assert!(is_started, "detaches_at_start={detaches_at_start}");
+    }
+}
+
+#[test]
+fn free_the_unfilled_arguments_of_a_detached_call_whose_callers_port_is_closed() {
+    let (mut network, reference, mut other_account) = create_network();
+    start_transfer(&mut network, reference, true);
+    other_account.set(Category::IncomingCalls, MAX_BYTES / 4 * 3);
+    network.rejected = Some(CALLER);
+    network.run_for(6 * SECOND);
+    drop(other_account);
+    assert!(get_host_usage(&network) < ARGUMENT_BYTES / 2, "usage={}", get_host_usage(&network));
+}
+
+#[test]
+fn grant_no_scarce_memory_to_a_suspect_caller() {
+    for is_detached in [false, true] {
+        let (mut network, reference, mut other_account) = create_network();
+        other_account.set(Category::IncomingCalls, MAX_BYTES);
+        let id = network.start_call(reference, create_call(vec![0; ARGUMENT_BYTES]));
+        is_detached.then(|| network.endpoints[CALLER].call(id).detach());
+        network.run_for(SECOND);
+        network.isolated = Some(CALLER);
+        network.run_for(6 * SECOND);
+        other_account.set(Category::IncomingCalls, MAX_BYTES / 4 * 3);
+        network.run_for(SECOND);
+        assert!(get_host_usage(&network) < other_account.total() + ARGUMENT_BYTES, "is_detached={is_detached}");
+        assert!(!starts_after_silence(&mut network, &mut other_account, MAX_BYTES));
+        drop(other_account);
+        network.run_for(SECOND);
+        assert_eq!(network.answer_requests(HOST).len(), 1, "is_detached={is_detached}: {:?}", network.find_outcome(id));
+    }
+}
+
+fn starts_awaited_call_after_silence(other_bytes: usize) -> bool {
+    let (mut network, reference, mut other_account) = create_network();
+    start_transfer(&mut network, reference, false);
+    starts_after_silence(&mut network, &mut other_account, other_bytes)
+}
+
+#[test]
+fn complete_the_freed_arguments_of_a_suspect_caller_in_the_reserve() {
+    assert!(starts_awaited_call_after_silence(MAX_BYTES / 8 * 7));
+}
+
+/// A known issue (`journal/bug-paused-peer-of-full-node.md`).
+#[test]
+#[should_panic(expected = "the call was refused")]
+fn complete_the_freed_arguments_of_a_suspect_caller_without_a_reserve() {
+    assert!(starts_awaited_call_after_silence(MAX_BYTES), "the call was refused");
+}

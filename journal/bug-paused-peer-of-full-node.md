@@ -1,0 +1,20 @@
+# A short pause of a caller lost its large calls at a full host (partly open)
+
+**Found by** a model that tested the core.
+
+**Symptom.** 80 callers detached calls of 16 MB, and twelve were paused for 6 s. Four to six references then broke with `Limit`, and
+their calls never ran. A node with many hosts lost large results in the same way.
+
+**Cause.** A node that is short of memory frees the unfilled part of a suspect peer's payloads, so that dead peers do not hold it. It
+cannot take back their credit, so it failed a payload whose bytes arrived when others had that memory. It even granted credit to
+peers that were already suspect, and freed that memory at once.
+
+**Fix.** Such a node grants no payload to a suspect peer. The arguments of a detached call keep their memory, unless the caller's port is
+closed. Any other payload may take its memory back from the reserve.
+
+**Open.** If the reserve is used up too, an awaited call is `NotExecuted`, and a result is lost as `OutcomeUnknown`. Taking the memory anyway would
+let peers that fall silent in turns exceed the limit without a bound, and never freeing it lets dead peers stop every large call.
+
+**Cost.** A caller that falls silent during a detached call's transfer holds that memory until its lease ends.
+
+**Tests.** `rpc/tests/memory_waits.rs`. `complete_the_freed_arguments_of_a_suspect_caller_without_a_reserve` is expected to fail.
