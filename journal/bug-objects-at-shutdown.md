@@ -5,10 +5,13 @@
   with `start_on_thread` and a long poll in progress, and in 11 of 60 with `start`, destructors of 1 ms and `process::exit`.
 - **Causes:** An interrupted handler keeps its object until its runtime is dropped, which the node's own thread did after it had woken
   the program. And nothing waited for a destructor on a driver that the watchdog had replaced.
-- **Fix:** Other threads wait until the node's own runtime has dropped its tasks. The shutdown also waits for running destructors, until
+- **Fix:** Other threads wait until the node's own runtime has dropped its handlers. The shutdown also waits for running destructors, until
   its deadline and for at least 1 s.
 - **Rejected:** Joining the thread or the replaced drivers. A blocking job or handler that never returns would then hold the shutdown.
+- **Failed attempt:** A signal after `shutdown_background`. That closes the blocking pool before it drops the tasks, so the
+  `spawn_blocking` jobs of destructors never ran, as a model that tested the fix found.
 - **Remains:** On the program's runtime, the node does not abort an interrupted handler, so its object lives until that runtime is
   dropped. `ShutdownReport` counts such calls.
 - **Test:** `tests/api/scheduling.rs`: `shutdown_waits_for_a_running_destructor_until_its_timeout`,
-  `shutdown_of_a_node_on_its_own_thread_drops_the_objects_of_interrupted_handlers`, `shutdown_ends_in_a_task_on_the_nodes_own_thread`.
+  `shutdown_of_a_node_on_its_own_thread_drops_the_objects_of_interrupted_handlers`, `shutdown_ends_in_a_task_on_the_nodes_own_thread`,
+  `object_of_an_interrupted_handler_can_use_the_blocking_pool_in_its_destructor`.

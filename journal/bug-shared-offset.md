@@ -9,7 +9,9 @@
   would then get its earlier bytes again. Moving it only at the end, which can come between another thread's `rewind` and
   `from_file`: overlaps would work, except for a rare empty stream. Comparing positions after a plain `read`, which another
   thread's read can make equal again.
-- **Remains:** The position at the call of `from_file` is the program's choice, even if another thread has just moved it.
+- **Remains:** The position at the call of `from_file` is the program's choice, even if another thread has just moved it. With three
+  overlapping downloads at a time, a model that tested the fix saw about 29,000 of 30,000 fail, and 3 start late without an error.
+  Only a descriptor for each stream excludes that, and `from_file` cannot see where the program had meant it to start.
 - **Cost:** One `lseek` for each chunk.
 - **Test:** `tests/api/files.rs`: `stream_fails_if_a_clone_of_its_file_moves_the_position`,
   `stream_of_a_cloned_file_continues_where_the_previous_one_ended`.

@@ -190,7 +190,7 @@ impl NodeBuilder {
     /// Starts the node on a new thread with a single-threaded runtime, which ends when the node has shut down.
     ///
     /// Handlers, and tasks that they spawn, run on the thread, so the application's other tasks cannot delay them.
-    /// [`Node::shutdown`] returns once they are dropped.
+    /// [`Node::shutdown`] returns once the handlers that it has interrupted are dropped, with their objects.
     pub async fn start_on_thread(self) -> Result<Node, StartError> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let run_thread = move || match tokio::runtime::Builder::new_current_thread().enable_all().build() {
@@ -198,7 +198,7 @@ impl NodeBuilder {
             Ok(runtime) => {
                 let result = runtime.block_on(self.start());
                 let stopped = result.as_ref().ok().map(|node| node.shared().stopped.clone());
-                let _runtime_guard = result.as_ref().ok().map(|node| node.supervisor().register_own_thread());
+                _ = result.as_ref().map(|node| node.supervisor().register_own_thread());
                 _ = sender.send(result);
                 let Some(stopped) = stopped else { return };
                 runtime.block_on(async {
@@ -206,8 +206,6 @@ impl NodeBuilder {
                     // A task of this runtime may have awaited the shutdown.
                     tokio::task::yield_now().await;
                 });
-                // This drops the tasks, and with them the objects of interrupted handlers, without waiting for blocking jobs.
-                runtime.shutdown_background();
             }
         };
         std::thread::Builder::new().name("tercet-node".into()).spawn(run_thread).map_err(StartError::Thread)?;

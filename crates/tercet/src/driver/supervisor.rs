@@ -6,18 +6,19 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, ThreadId};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::{join_all, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tercet_proto::{Endpoint, Phase, log_line};
-use tokio::sync::{Notify, Semaphore, SetOnce};
+use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::sync::CancellationToken;
 
 use super::Driver;
 use super::listener::accept_connections;
 use super::offload::Offload;
-use super::platform::{DatagramSocket, Sockets};
+use super::platform::{BoxFuture, DatagramSocket, Sockets};
 use super::request::{BLOCKING_THRESHOLD, log_blocking};
 use super::watchdog::Heartbeat;
 use crate::node::WeakNode;
@@ -60,8 +61,8 @@ pub(crate) struct Supervisor {
     /// Notified after each iteration of a driver while the node drains, and when it has stopped.
     progressed: Notify,
     report: OnceLock<ShutdownReport>,
-    /// The thread of `start_on_thread`, and a token that is cancelled once its runtime has dropped its tasks.
-    own_thread: OnceLock<(ThreadId, CancellationToken)>,
+    /// The thread of `start_on_thread`, and a sender with a receiver for each handler on its runtime.
+    own_thread: OnceLock<(ThreadId, watch::Sender<()>)>,
 }
 
 impl Supervisor {
@@ -97,9 +98,15 @@ impl Supervisor {
         });
     }
 
-    /// Makes waits for the node's end on other threads last until the returned guard is dropped.
-    pub(crate) fn register_own_thread(&self) -> DropGuard {
-        self.own_thread.get_or_init(|| (thread::current().id(), CancellationToken::new())).1.clone().drop_guard()
+    /// Records that this thread drops the node's runtime, and with it the interrupted handlers, once the node has stopped.
+    pub(crate) fn register_own_thread(&self) {
+        _ = self.own_thread.set((thread::current().id(), watch::Sender::new(())));
+    }
+
+    /// Spawns the task of a suspended handler. If the node has its own thread, others wait for the task's drop at its end.
+    pub(super) fn spawn_handler(&self, task: BoxFuture<()>) {
+        let guard = self.own_thread.get().map(|(_, handlers)| handlers.subscribe());
+        self.partitions[0].runtime.spawn(task.map(move |()| drop(guard)));
     }
 
     pub(crate) fn update_partitions(&self, mut change: impl FnMut(&mut State)) {
@@ -122,8 +129,8 @@ impl Supervisor {
 
     pub(crate) async fn wait_until_stopped(&self) -> ShutdownReport {
         self.partitions[0].stopped.cancelled().await;
-        if let Some((_, tasks_dropped)) = self.own_thread.get().filter(|(id, _)| *id != thread::current().id()) {
-            tasks_dropped.cancelled().await;
+        if let Some((_, handlers)) = self.own_thread.get().filter(|(id, _)| *id != thread::current().id()) {
+            handlers.closed().await;
         }
         self.report.get().cloned().unwrap_or_default()
     }

@@ -271,6 +271,30 @@ async fn shutdown_of_a_node_on_its_own_thread_drops_the_objects_of_interrupted_h
     Ok(tokio::time::timeout(Duration::from_secs(60), shutdown).await?)
 }
 
+/// Its destructor reports whether a job of the blocking pool has run.
+struct JobSpawner(mpsc::Sender<bool>);
+
+impl Poller for JobSpawner {}
+
+impl Drop for JobSpawner {
+    fn drop(&mut self) {
+        let (sender, receiver) = mpsc::channel();
+        tokio::task::spawn_blocking(move || sender.send(()));
+        _ = self.0.send(receiver.recv().is_ok());
+    }
+}
+
+#[tokio::test]
+async fn object_of_an_interrupted_handler_can_use_the_blocking_pool_in_its_destructor() -> Result<()> {
+    let (host, server) = (create_builder().start_on_thread().await?, Arc::new(Server::default()));
+    let (sender, receiver) = mpsc::channel();
+    let _call = PollerRef::new(&host, JobSpawner(sender)).poll_forever(ServiceRef::new(&host, server.clone()));
+    server.wait_for_log(&[1]).await;
+    host.shutdown_within(Duration::ZERO).await;
+    assert_eq!(receiver.try_recv(), Ok(true));
+    Ok(())
+}
+
 #[tercet::interface]
 trait Stopper {
     async fn stop_node(&self, context: Context);
