@@ -258,7 +258,7 @@ def test_interrupt_during_a_call_waits_for_the_finalizers(form: str) -> None:
         class Log(Echo):
             def __del__(self):
                 time.sleep(0.2)
-                finalizations.append(None)
+                finalizations.append(threading.current_thread() is threading.main_thread())
         class Sleeper:
             @tercet.method
             def sleep(self):
@@ -294,7 +294,7 @@ def test_interrupt_during_a_call_waits_for_the_finalizers(form: str) -> None:
         try:
             asyncio.run({form}())
         except KeyboardInterrupt:
-            print(len(finalizations), flush=True)
+            print(finalizations, flush=True)
             os._exit(0)
     """)
-    assert (process.stdout, "Traceback" in process.stderr) == ("3\n", False)
+    assert (process.stdout, "Traceback" in process.stderr) == (f"{3 * [form != 'threads']}\n", False)

@@ -7,7 +7,6 @@ import asyncio
 import contextvars
 import itertools
 import threading
-import time
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from functools import partial
@@ -25,12 +24,17 @@ _MAX_SPARE_TASK_COUNT = 32
 _LOOP_POLL_INTERVAL_SECONDS = 0.005
 
 
+def _find_loop(objects: dict[int | None, HostedObject], object_key: int | None) -> asyncio.AbstractEventLoop | None:
+    """It does not keep the object, which must be finalized in the thread that drops it."""
+    return getattr(objects.get(object_key), "loop", None)
+
+
 def _drop_objects(
     objects: dict[int | None, HostedObject], is_selected: Callable[[asyncio.AbstractEventLoop | None], bool]
 ) -> None:
-    """Drops the objects whose event loop `is_selected`. It keeps no other one, which another thread may be dropping."""
-    for object_key in [object_key for object_key, hosted in objects.copy().items() if is_selected(hosted.loop)]:
-        objects.pop(object_key, None)
+    for object_key in list(objects):
+        if is_selected(_find_loop(objects, object_key)):
+            objects.pop(object_key, None)
 
 
 class Dispatcher:
@@ -47,6 +51,7 @@ class Dispatcher:
         self._objects: dict[int | None, HostedObject] = {}
         self._object_keys = itertools.count()
         self._loop_dispatchers: dict[asyncio.AbstractEventLoop, _LoopDispatcher] = {}
+        self._is_shutting_down = False
         self._shutdown_loops: set[asyncio.AbstractEventLoop] = set()
         self._node = node
         threading.Thread(target=self._serve_events, name="tercet-dispatcher", daemon=True).start()
@@ -60,11 +65,12 @@ class Dispatcher:
 
     def record_shutdown(self) -> None:
         """The shutdown may block the current event loop, so it must not wait for that loop's finalizers."""
+        self._is_shutting_down = True
         with suppress(RuntimeError):
             self._shutdown_loops.add(asyncio.get_running_loop())
 
     def drop_loop_objects(self) -> None:
-        """Drops the objects of the current event loop, for which the completed shutdown has not waited."""
+        """Drops the objects of the current event loop, after the node has stopped."""
         with suppress(RuntimeError, ForkedProcessError):
             self._node.check_process()
             current_loop = asyncio.get_running_loop()
@@ -83,25 +89,32 @@ class Dispatcher:
             pass
         self._builtin_executor.shutdown(wait=False)
         self._drop_remaining_objects()
-        while self._find_active_loops() - self._shutdown_loops:  # Nothing reports that a loop has stopped.
-            time.sleep(_LOOP_POLL_INTERVAL_SECONDS)
-        self._drop_remaining_objects()
         self._finalizers.executor.shutdown(wait=True)
         self._queue.close()  # `Node.shutdown` waits for this.
 
-    def _find_active_loops(self) -> set[asyncio.AbstractEventLoop]:
-        """Returns the event loops that will drop their own objects, unless they stop first."""
-        dispatchers = self._loop_dispatchers.copy()
-        return {loop for loop in dispatchers if loop.is_running() and not dispatchers[loop].has_ended()}
-
     def _drop_remaining_objects(self) -> None:
-        active_loops = self._find_active_loops()
-        _drop_objects(self._objects, lambda loop: loop not in active_loops)
+        """A running event loop drops its own, even if its dispatcher was cancelled. It can stop without a notice."""
+        completions = {loop: threading.Event() for loop in self._loop_dispatchers.copy() if loop.is_running()}
+        for loop, completion in completions.items():
+            with suppress(RuntimeError):  # It was closed meanwhile.
+                loop.call_soon_threadsafe(self.drop_loop_objects)
+                loop.call_soon_threadsafe(completion.set)
+        _drop_objects(self._objects, lambda loop: loop not in completions)
+        for loop, completion in completions.items():
+            while loop.is_running() and loop not in self._shutdown_loops and not completion.is_set():
+                completion.wait(_LOOP_POLL_INTERVAL_SECONDS)
+        _drop_objects(self._objects, lambda loop: not (loop and loop.is_running()))
+
+    def _is_left_to_loop(self, object_key: int) -> bool:
+        """Whether a released object waits for `_drop_remaining_objects`, because its loop outlives its dispatcher."""
+        loop = _find_loop(self._objects, object_key)
+        return self._is_shutting_down and loop is not None and loop.is_running()
 
     def _handle_events(self, events: list[object]) -> bool:
         """Returns False once the node has stopped."""
         # A released object has no request left.
-        if released := [self._objects.pop(event, None) for event in events if isinstance(event, int)]:
+        object_keys = [event for event in events if isinstance(event, int) and not self._is_left_to_loop(event)]
+        if released := [self._objects.pop(object_key, None) for object_key in object_keys]:
             self._finalizers.take_objects(released)
         for event in events:
             if isinstance(event, Request):
@@ -139,9 +152,6 @@ class _LoopDispatcher:
         self._task = loop.create_task(self._serve_events(), name="tercet-dispatcher", context=contextvars.Context())
         self._task.add_done_callback(self._cancel_handlers)
         get_driver().close_listeners.add(self)
-
-    def has_ended(self) -> bool:
-        return self._task.done()
 
     def close(self) -> None:
         """Refuses the queued and later calls of `async def` methods. The objects live on for their `def` methods."""
