@@ -71,3 +71,27 @@ def test_file_object_without_a_descriptor_is_a_source() -> None:
         seekable = fileno = None  # Both raise `AttributeError` in a member of a streamed `tarfile`.
 
     assert list(tercet.MessageStream(Lines(b"a\nb"))) == [b"a\n", b"b"]
+
+
+@pytest.mark.parametrize(
+    "create_pair",
+    [
+        "[end.detach() for end in socket.socketpair()]",
+        pytest.param(
+            "os.pipe()",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="its producer may have got the signal"),
+        ),
+    ],
+)
+def test_source_that_outlives_a_signal_to_its_host_is_complete(create_pair: str) -> None:
+    process = run_script(f"""
+        import socket
+        signal.signal(signal.SIGTERM, lambda *_: None)
+        reader, writer = {create_pair}
+        stream = tercet.MessageStream(open(reader, "rb"))
+        signal.raise_signal(signal.SIGTERM)
+        os.write(writer, b"data")
+        os.close(writer)
+        print(list(stream))
+    """)
+    assert process.stdout == "[b'data']\n"

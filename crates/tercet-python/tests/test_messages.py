@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
+import decimal
 import io
 import itertools
 import sys
@@ -342,6 +343,15 @@ def test_blocking_source_has_the_context_variables_of_its_creator() -> None:
     variable = contextvars.ContextVar("variable", default="default")
     variable.set("creator")
     assert list(tercet.MessageStream(variable.get() for _ in range(1))) == ["creator"]
+
+
+def test_blocking_source_has_a_decimal_context_of_its_own() -> None:
+    def generate_precisions() -> Iterator[int]:
+        yield decimal.getcontext().prec
+        decimal.getcontext().prec = 3
+
+    with decimal.localcontext(prec=20):
+        assert (list(tercet.MessageStream(generate_precisions())), decimal.getcontext().prec) == ([20], 20)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the blocked read holds the lock of the file's buffer")

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextvars
-import decimal
 import itertools
 import logging
 import traceback
@@ -16,6 +15,7 @@ from tercet._errors import format_exception
 from tercet._interceptors import intercept_handler
 from tercet._interface import get_interface
 from tercet._native import Request
+from tercet._variables import set_variables
 
 _logger = logging.getLogger("tercet")
 
@@ -65,8 +65,7 @@ class HostedObject:
             request.send_reply()
 
     def _enter_interceptors(self, request: Request) -> AbstractContextManager[object]:
-        for variable, value in self._variables.items():
-            variable.set(value.copy() if isinstance(value, decimal.Context) else value)
+        set_variables(self._variables)
         _object_variables.set(self._variables)
         return intercept_handler(type(self._target).__name__, request)
 

@@ -10,12 +10,13 @@ import threading
 import weakref
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
 from contextlib import suppress
-from contextvars import ContextVar, copy_context
+from contextvars import Context, ContextVar, copy_context
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from tercet._errors import ApplicationError, ForkedProcessError, format_exception
 from tercet._event_loop import get_driver
 from tercet._native import InterruptWatch, MessageReader, MessageWriter, Operation, disable_signal_checks
+from tercet._variables import set_variables
 
 T = TypeVar("T")
 
@@ -89,11 +90,12 @@ def _has_ended(source: object) -> bool:
 
 
 def _is_pipe(source: object) -> bool:
-    """A file object without a descriptor may wrap a pipe, unless it can seek."""
+    """A file object without a descriptor may wrap a pipe, unless it can seek. Some shells' pipes are sockets."""
     if not isinstance(source, io.IOBase):
         return False
     with suppress(Exception):
-        return not stat.S_ISREG(os.fstat(source.fileno()).st_mode)
+        mode = os.fstat(source.fileno()).st_mode
+        return source.fileno() == 0 if stat.S_ISSOCK(mode) else not stat.S_ISREG(mode)
     with suppress(Exception):
         return not source.seekable()
     return True
@@ -108,9 +110,9 @@ class _BlockingSource:
         self._interrupt_watch = InterruptWatch() if _is_pipe(source) else None
 
     def start_threads(self) -> None:
-        sender = threading.Thread(
-            target=copy_context().run, args=(self._send_messages,), name="tercet-source", daemon=True
-        )
+        context = Context()
+        context.run(set_variables, copy_context())
+        sender = threading.Thread(target=context.run, args=(self._send_messages,), name="tercet-source", daemon=True)
         sender.start()
         if hasattr(self._source, "close") and not inspect.isgenerator(self._source):  # A running one refuses `close`.
             arguments = (self._writer.closed(), sender)
