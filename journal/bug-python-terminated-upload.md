@@ -5,7 +5,8 @@
   succeeded in 20 of 20 runs.
 - **Cause:** Only SIGINT was counted, although a program with a handler outlives its producer after either signal.
 - **Fix:** SIGTERM is counted too, if it has a handler, as in `tercet call`.
-- **Failed attempt:** Every socket counted as a pipe, so a drain failed a complete `urlopen` source. Only standard input does now.
+- **Failed attempt:** Every socket counted as a pipe, so a drain failed a complete `urlopen` source. Exempting all but standard
+  input let a child's truncated `socketpair` pass for complete. Only IP sockets are exempt now.
 - **Cost:** A host that drains on SIGTERM fails the streams of pipes that were open at that moment, even if their producers finish. A process
   cannot tell whether a signal went to its group. `ByteStream.pipe` lets it check its producer instead.
 - **Test:** `crates/tercet-python/tests/test_interrupted_pipe.py`, the cases with SIGTERM. The pipe's case of

@@ -8,6 +8,7 @@ use std::{io, mem, ptr};
 use futures_util::{StreamExt, stream};
 use libc::{SA_SIGINFO, SIG_DFL, SIG_IGN, c_int, sighandler_t};
 use nix::sys::signal::{SigSet, SigmaskHow, Signal};
+use nix::sys::socket::{AddressFamily, SockaddrLike, SockaddrStorage, getsockname};
 use pyo3::prelude::*;
 
 const SIGNALS: [Signal; 2] = [Signal::SIGINT, Signal::SIGTERM];
@@ -44,6 +45,13 @@ pub fn install_handler(_py: Python<'_>) {
             }
         }
     }
+}
+
+/// Whether `descriptor` is an IP socket, whose peer a signal to the process group does not reach.
+#[pyfunction]
+pub fn is_network_socket(descriptor: c_int) -> bool {
+    let family = getsockname::<SockaddrStorage>(descriptor).map(|address| address.family());
+    matches!(family, Ok(Some(AddressFamily::Inet | AddressFamily::Inet6)))
 }
 
 /// Tells whether one of `SIGNALS` has arrived since its creation.

@@ -43,7 +43,7 @@ mod _native {
         exit::stop_other_threads,
         fork::{finish_fork_in_child, initialize_types},
         hosting::{Description, RequestQueue, set_builtin_interception},
-        interrupt::InterruptWatch,
+        interrupt::{InterruptWatch, is_network_socket},
         logging::open_log_socket,
         messages::{MessageReader, MessageWriter},
         node::{NativeNode, NodeKey, load_uri, save_uri},

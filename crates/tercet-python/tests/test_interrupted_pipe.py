@@ -12,6 +12,7 @@ STREAMS = {
     "bytes": "tercet.ByteStream.from_file(f'/dev/fd/{reader}')",
     "messages": "tercet.MessageStream(open(reader, 'rb'))",
     "wrapped": "tercet.MessageStream(io.BufferedReader(ReaderWithoutDescriptor(reader)))",
+    "socket": "tercet.MessageStream(open(reader, 'rb'))",
 }
 
 
@@ -19,7 +20,7 @@ STREAMS = {
 @pytest.mark.parametrize("kind", STREAMS)
 def test_pipe_that_ends_after_an_interrupt_fails_its_stream(kind: str, signal_name: str) -> None:
     process = run_script(f"""
-        import io
+        import io, socket
         class ReaderWithoutDescriptor(io.RawIOBase):
             def __init__(self, descriptor):
                 self.readinto, self.readable = io.FileIO(descriptor).readinto, lambda: True
@@ -36,7 +37,7 @@ def test_pipe_that_ends_after_an_interrupt_fails_its_stream(kind: str, signal_na
         for is_interrupted in 2 * [True, False]:
             if is_interrupted:
                 signal.signal(signal.{signal_name}, signal.default_int_handler)
-            reader, writer = os.pipe()
+            reader, writer = [end.detach() for end in socket.socketpair()] if "{kind}" == "socket" else os.pipe()
             call = store.put(data={STREAMS[kind]})
             os.write(writer, b"data")
             try:
@@ -76,7 +77,7 @@ def test_file_object_without_a_descriptor_is_a_source() -> None:
 @pytest.mark.parametrize(
     "create_pair",
     [
-        "[end.detach() for end in socket.socketpair()]",
+        "socket.create_connection(listener.getsockname()).detach(), listener.accept()[0].detach()",
         pytest.param(
             "os.pipe()",
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="its producer may have got the signal"),
@@ -86,6 +87,7 @@ def test_file_object_without_a_descriptor_is_a_source() -> None:
 def test_source_that_outlives_a_signal_to_its_host_is_complete(create_pair: str) -> None:
     process = run_script(f"""
         import socket
+        listener = socket.create_server(("127.0.0.1", 0))
         signal.signal(signal.SIGTERM, lambda *_: None)
         reader, writer = {create_pair}
         stream = tercet.MessageStream(open(reader, "rb"))

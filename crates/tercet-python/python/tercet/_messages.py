@@ -15,7 +15,14 @@ from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from tercet._errors import ApplicationError, ForkedProcessError, format_exception
 from tercet._event_loop import get_driver
-from tercet._native import InterruptWatch, MessageReader, MessageWriter, Operation, disable_signal_checks
+from tercet._native import (
+    InterruptWatch,
+    MessageReader,
+    MessageWriter,
+    Operation,
+    disable_signal_checks,
+    is_network_socket,
+)
 from tercet._variables import set_variables
 
 T = TypeVar("T")
@@ -90,12 +97,11 @@ def _has_ended(source: object) -> bool:
 
 
 def _is_pipe(source: object) -> bool:
-    """A file object without a descriptor may wrap a pipe, unless it can seek. Some shells' pipes are sockets."""
+    """A file object without a descriptor may wrap a pipe, unless it can seek. A Unix socket counts as a pipe."""
     if not isinstance(source, io.IOBase):
         return False
     with suppress(Exception):
-        mode = os.fstat(source.fileno()).st_mode
-        return source.fileno() == 0 if stat.S_ISSOCK(mode) else not stat.S_ISREG(mode)
+        return not (stat.S_ISREG(os.fstat(source.fileno()).st_mode) or is_network_socket(source.fileno()))
     with suppress(Exception):
         return not source.seekable()
     return True
