@@ -44,6 +44,10 @@ pub async fn check_argument_names(target: &Reference, method: &str, arguments: &
     };
     let Some(description) = interface.methods.iter().find(|candidate| candidate.name == method) else { return Ok(()) };
     let parameters: Vec<_> = description.parameters.iter().map(|parameter| &parameter.name).collect();
+    // An empty name stands for the fields of a flattened parameter, which the description does not list.
+    if parameters.iter().any(|name| name.is_empty()) {
+        return Ok(());
+    }
     for (key, _) in entries {
         if let Value::String(name) = key
             && !parameters.contains(&name)

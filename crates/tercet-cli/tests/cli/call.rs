@@ -25,6 +25,11 @@ fn read_the_target_and_arguments_from_each_source() {
 }
 
 #[test]
+fn pass_the_fields_of_a_flattened_parameter() {
+    assert_eq!(Fixture::start().call_service(&["count_options", r#"{"level": 1, "size": 2}"#]).expect_json(), 2);
+}
+
+#[test]
 fn round_trip_every_kind_of_data() {
     let value = json!([
         null, true, i64::MIN, u64::MAX, 0.1, "é\u{9b}\u{202e}\n", {"nested": {}}, {"$bytes": "AP8="},

@@ -1,5 +1,6 @@
 //! A host, a working directory and a way to run the command in it.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -28,6 +29,7 @@ pub trait Service {
     /// Like `fork_and_count`, but revokes the fork after 2 s, and then adds 1.
     async fn lend_fork(&self, data: ByteStream) -> ServiceRef;
     async fn echo_beside_revoked_fork(&self, data: ByteStream) -> (ByteStream, ServiceRef);
+    async fn count_options(&self, #[serde(flatten)] options: BTreeMap<String, u64>) -> u64;
     async fn echo(&self, value: Value) -> Value;
     async fn echo_stream(&self, data: ByteStream) -> ByteStream;
     async fn count_in_background(&self, data: ByteStream);
@@ -95,6 +97,10 @@ impl Service for Server {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
         total
+    }
+
+    async fn count_options(&self, options: BTreeMap<String, u64>) -> u64 {
+        options.len() as u64
     }
 
     async fn echo(&self, value: Value) -> Value {
