@@ -161,6 +161,18 @@ impl ProgressTracker {
         }
     }
 
+    /// Adds a stall of this node to the timeouts of the uploads that its handlers read. Their queues keep their times,
+    /// which are also the deadlines of calls that have not started.
+    pub fn handle_stall(&mut self, now: Time, stall: Duration, is_payload: impl Fn(ChannelId) -> bool) {
+        let keys = Vec::from_iter(self.channels.iter().map(|(&key, _)| key));
+        for key in keys.into_iter().filter(|&key| matches!(key, Recv(channel) if !is_payload(channel))) {
+            let is_at_host = self.is_at_host(key);
+            if let Some(channel) = self.channels.get_mut(&key).filter(|channel| is_at_host && channel.is_started) {
+                channel.restarted_at = now.min(channel.restarted_at + stall);
+            }
+        }
+    }
+
     /// Records progress that the channel's receiver has caused.
     pub fn record_consumption(&mut self, key: ChannelKey, now: Time) {
         self.record_start(key);

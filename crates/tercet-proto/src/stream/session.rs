@@ -186,6 +186,12 @@ impl<T: 'static> Streams<T> {
         }
     }
 
+    pub fn handle_stall(&mut self, now: Time, stall: Duration) {
+        if let Some(Channels { progress, recv, .. }) = self.channels.as_deref_mut() {
+            progress.handle_stall(now, stall, |channel| recv.is_payload(channel));
+        }
+    }
+
     #[inline]
     pub fn poll_event(&mut self) -> Option<StreamEvent<T>> {
         self.channels.as_mut()?.events.pop_front()

@@ -103,6 +103,7 @@ impl Endpoint {
             transport.resumed_at = now;
             for key in self.0.sessions.list_keys() {
                 self.0.update_link(key, |link| link.schedule().map(|(link, _)| link.handle_stall(now, &stall)));
+                self.0.with_session(key, |session| session.context.streams.handle_stall(now, *stall.start()));
             }
         }
     }

@@ -170,3 +170,34 @@ fn time_out_an_unsent_transfer_behind_a_parked_upload() {
     assert_eq!(network.run_until(|network| network.find_outcome(id).is_some()), Config::default().call_timeout);
     assert!(matches!(network.find_outcome(id), Some(Err(CallError::NotExecuted(RejectReason::Expired { .. })))));
 }
+
+#[test]
+fn keep_a_detached_upload_through_a_pause_of_its_reader() {
+    let (mut network, reference) = create_network();
+    let upload = create_stream_call(&mut network.endpoints[CALLER]);
+    let (stream, id) = (upload.message.streams[0], network.start_call(reference, upload));
+    network.endpoints[CALLER].call(id).detach();
+    let incoming = network.take_request(HOST).unwrap().message.streams[0];
+    let transfer_byte = |network: &mut Network| {
+        assert_eq!(network.endpoints[CALLER].stream(stream).write(&mut vec![0].into()), Poll::Ready(Ok(())));
+        network.run_for(SECOND / 10);
+        assert_eq!(network.endpoints[HOST].stream(incoming).read(), Poll::Ready(Ok(Some(vec![0].into()))));
+        network.run_for(SECOND / 10);
+    };
+    transfer_byte(&mut network);
+    network.isolated = Some(HOST);
+    for _ in 0..330 {
+        network.now = network.now + SECOND / 10;
+        network.endpoints[CALLER].set_time(network.now);
+        network.poll_endpoint(CALLER);
+    }
+    network.isolated = None;
+    // The host handles its timers before the caller's next packet arrives.
+    network.set_time(network.now);
+    network.poll_endpoint(HOST);
+    network.run_for(2 * SECOND);
+    transfer_byte(&mut network);
+    network.isolated = Some(CALLER);
+    network.run_for(Config::default().call_timeout);
+    assert!(matches!(network.endpoints[HOST].stream(incoming).read(), Poll::Ready(Err(_))));
+}
