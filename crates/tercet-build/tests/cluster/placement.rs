@@ -75,9 +75,17 @@ impl CountedClient {
     /// Waits until the client has the inventory of each of at least 8 shards.
     async fn wait_for_inventories(&self) {
         let poll_searches = async {
-            // No shard is a candidate of all of these.
-            for digest in (0..30).map(|index| hash_text(&format!("absent {index}"))) {
-                while self.search_blob(digest).await != (0, 3) {}
+            let (shard_ids, mut digests) =
+                (self.shards.list_ids(), (0..).map(|index| hash_text(&format!("absent {index}"))));
+            // Each search shows the inventories of the shards that are no candidates.
+            let mut remaining_ids = shard_ids.clone();
+            while let Some(&id) = remaining_ids.first() {
+                let is_candidate = |id, digest| count_preferred_shards(&shard_ids, id, digest) < 3;
+                let digest = digests.find(|&digest| !is_candidate(id, digest)).unwrap();
+                while self.search_blob(digest).await != (0, 3) {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+                remaining_ids.retain(|&id| is_candidate(id, digest));
             }
         };
         tokio::time::timeout(Duration::from_secs(60), poll_searches).await.expect("a miss asks only the candidates");
@@ -90,8 +98,12 @@ fn load_shard_uris(cluster: &Cluster) -> Vec<Uri> {
 
 /// Returns the number of `shard_uris` that rendezvous hashing prefers to the one at `index` for `text`.
 fn compute_rank(shard_uris: &[Uri], index: usize, text: &str) -> usize {
-    let (key, id) = (Key::Blob(hash_text(text)), shard_uris[index].node_id());
-    shard_uris.iter().filter(|uri| key.find_home(&[id, uri.node_id()]) != Some(id)).count()
+    let shard_ids = Vec::from_iter(shard_uris.iter().map(Uri::node_id));
+    count_preferred_shards(&shard_ids, shard_ids[index], hash_text(text))
+}
+
+fn count_preferred_shards(shard_ids: &[NodeId], id: NodeId, digest: Digest) -> usize {
+    shard_ids.iter().filter(|&&other_id| Key::Blob(digest).find_home(&[id, other_id]) != Some(id)).count()
 }
 
 /// Returns texts that start with `prefix`, for which the rank of the first of `shard_uris` satisfies `is_selected`.

@@ -344,11 +344,13 @@ async fn job_keeps_its_slot_until_a_finished_neighbor_has_freed_its_space() {
         // The neighbors end, and keep their files while the shard refuses their outputs.
         swap_directories();
         neighbor.unblock();
-        let restore_shard = tokio::time::sleep(std::time::Duration::from_secs(6)).map(|()| swap_directories());
+        let restore_shard = tokio::time::sleep(std::time::Duration::from_secs(10)).map(|()| swap_directories());
         tokio::join!(execute_after_interruption(cluster, &job, 45 << 20), restore_shard)
     };
     let ((), (execution, ())) = tokio::join!(execute_on_each_worker(cluster, &neighbor.job), run_job);
-    assert_eq!(execution.unwrap().attempt_count, Some(2));
+    // Without the wait there is an attempt each second. A node that is briefly suspect can add some to the two.
+    let attempt_count = execution.unwrap().attempt_count.unwrap();
+    assert!(attempt_count <= 5, "{attempt_count}");
 }
 
 #[tokio::test]

@@ -99,11 +99,12 @@ impl Worker for IsolatedNode {
     }
 }
 
-/// Returns the connected set of `processes` and of `object`, which `host` publishes.
-async fn connect_members<R: Remote>(node: &Node, processes: &[Process], host: &Node, object: R) -> ReplicaSet<R> {
-    let mut uris = load_uris(&list_uri_files(processes)).unwrap();
-    uris.push(host.publish("isolated", &object).unwrap());
-    let members = ReplicaSet::<R>::new(node, uris);
+/// Returns the connected set of `local`, which `node` publishes, and of `object`, which `host` publishes.
+///
+/// Unlike another process on a busy machine, `local` never becomes suspect and leaves `object` as the only choice.
+async fn connect_members<R: Remote>(node: &Node, local: R, host: &Node, object: R) -> ReplicaSet<R> {
+    let uris = [node.publish("member", &local), host.publish("member", &object)];
+    let members = ReplicaSet::<R>::new(node, uris.map(Result::unwrap));
     for id in members.list_ids() {
         members.get_handle(id).unwrap().ready().await.unwrap();
     }
@@ -118,8 +119,10 @@ fn create_distinct_jobs() -> Vec<Job> {
 async fn job_does_not_return_to_the_scheduler_that_has_failed_it() {
     let (Fixture { cluster, .. }, isolated) = (&Fixture::start().await, IsolatedNode::default());
     let (host, node) = tokio::try_join!(Node::bind("127.0.0.1:0"), Node::bind("127.0.0.1:0")).unwrap();
-    let schedulers = connect_members(&node, &cluster.schedulers, &host, SchedulerRef::new(&host, isolated.clone()));
     let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
+    let workers = watch_members(&node, list_uri_files(&cluster.workers)).unwrap();
+    let scheduler = SchedulerRef::new(&node, LeastLoadScheduler::new(shards.clone(), workers));
+    let schedulers = connect_members(&node, scheduler, &host, SchedulerRef::new(&host, isolated.clone()));
     let client = Client::from_members(shards, schedulers.await).await;
     let executions = join_all(create_distinct_jobs().iter().map(|job| client.execute_job(job))).await;
     assert!(executions.iter().all(Result::is_ok));
@@ -130,11 +133,13 @@ async fn job_does_not_return_to_the_scheduler_that_has_failed_it() {
 async fn job_does_not_return_to_the_worker_that_has_failed_it() {
     let (Fixture { cluster, .. }, isolated) = (&Fixture::start().await, IsolatedNode::default());
     let (host, node) = tokio::try_join!(Node::bind("127.0.0.1:0"), Node::bind("127.0.0.1:0")).unwrap();
-    let workers = connect_members(&node, &cluster.workers[..1], &host, WorkerRef::new(&host, isolated.clone())).await;
+    let worker = WorkerRef::new(&node, OccupiedWorker { has_long_job: Arc::default(), refusal_count: 0.into() });
+    let workers = connect_members(&node, worker, &host, WorkerRef::new(&host, isolated.clone())).await;
     let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
     let scheduler = SchedulerRef::new(&node, LeastLoadScheduler::new(shards, workers));
     for (job_id, job) in (0..).zip(create_distinct_jobs()) {
-        scheduler.execute(job_id, job.clone()).timeout(job.timeout).await.unwrap().unwrap();
+        let result = scheduler.execute(job_id, job.clone()).timeout(job.timeout).await.unwrap();
+        assert!(matches!(result, Err(BuildError::OutputType(_))), "{result:?}");
     }
     isolated.assert_distinct_jobs();
 }
@@ -171,10 +176,9 @@ async fn job_that_every_worker_has_refused_returns_to_the_busier_one() {
     let (Fixture { cluster, .. }, has_long_job) = (&Fixture::start().await, Arc::<AtomicBool>::default());
     let (host, node) = tokio::try_join!(Node::bind("127.0.0.1:0"), Node::bind("127.0.0.1:0")).unwrap();
     let occupied =
-        WorkerRef::new(&host, OccupiedWorker { has_long_job: has_long_job.clone(), refusal_count: 3.into() });
-    let uris = [host.publish("worker", &occupied), node.publish("worker", &WorkerRef::new(&node, SmallWorker))];
+        WorkerRef::new(&node, OccupiedWorker { has_long_job: has_long_job.clone(), refusal_count: 3.into() });
+    let workers = connect_members(&node, occupied, &host, WorkerRef::new(&host, SmallWorker)).await;
     let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
-    let workers = ReplicaSet::new(&node, uris.map(Result::unwrap));
     let scheduler = SchedulerRef::new(&node, LeastLoadScheduler::new(shards, workers));
     let [long_job, job] = ["long", "short"].map(|script| create_job(script, Vec::new(), &[]));
     let _long_call = scheduler.execute(0, long_job).timeout(job.timeout);
