@@ -10,7 +10,13 @@ has other listed files. Otherwise its node stays. `cluster` applies the same tes
 
 Fixing the members at the start of `cluster` was rejected: a shard whose files are deleted could no longer start again as a new one.
 
+A model that reviewed the fix found three gaps. A dangling link in a list now counts as unreadable, not as deleted. A node whose disk is unmounted during its start ends before it writes its URI.
+An unmounted directory that has only a node's own `node.uri` no longer stops writes to other shards.
+
+**Open.** If a node's directory is a link to another disk, deleting it looks like an unmount. Resolving the link instead would take the unmount of the link's own disk for a deletion.
+`cluster_restarts_a_shard_whose_link_to_another_disk_is_deleted` is expected to fail.
+
 **Cost.** To give up an unmounted disk, restart `cluster`, or the gateways and schedulers that list a file on it. A `cluster` that starts without the disk sees an
 empty directory, and starts a new shard there.
 
-**Tests.** `list_keeps_a_node_whose_disk_is_unmounted`, `list_follows_a_directory_that_is_mounted_anew` and `cluster_restarts_a_shard_only_once_its_disk_is_back`.
+**Tests.** Those of `tests/cluster/mounts.rs`, and `client_reports_no_miss_while_the_target_of_a_linked_uri_file_is_absent`.

@@ -4,6 +4,6 @@ Found by a model that tested the operator's tools. The copy of a new shard's URI
 
 **Cause.** An invalid file renewed the lease on the list, since no gateway could load it. That holds only if all share the list.
 
-**Fix.** A new file that is empty counts as unreadable. One with other content that is no URI is still ignored, with a warning.
+**Fix.** A new file that is empty or has only zeros counts as unreadable. One with other content that is no URI is still ignored, with a warning.
 
-**Test.** `client_reports_no_miss_while_a_new_uri_file_is_empty`.
+**Tests.** `client_reports_no_miss_while_a_new_uri_file_is_empty` and `client_reports_no_miss_while_a_new_uri_file_has_only_zeros`.

@@ -6,6 +6,8 @@ Found by a model that tested the operator's tools. One of three shards was down 
 
 **Fix.** A replacement is repeated until each listed shard that had a copy has answered. Making any restored copy a miss was rejected: moving one of three shards would empty the cache.
 
+At first one attempt had to reach all of them, so a rolling restart failed every replacement, as a model that reviewed the fix found. Each shard now has retries of its own.
+
 **Cost.** A replacement fails with `UNAVAILABLE` if such a shard goes down after the lookup and stays down for 30 s. It already did if the shard was down earlier.
 
 **Open.** A read-only or stalled disk keeps its old file, and must not stop replacements. The manual has the operator restore into empty directories, which is safe.

@@ -20,6 +20,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::uri_files::{load_uris, watch_members};
 use crate::{
+    disk::OpenDirectory,
     history::{record_shard, start_history},
     print_line,
     scheduler::{LeastLoadScheduler, SchedulerRef},
@@ -159,9 +160,14 @@ impl NodeOptions {
             set_parent_process_death_signal(Some(Signal::KILL))?;
         }
         let _lock = lock_directory(directory).await.with_context(|| format!("cannot create and lock {directory:?}"))?;
+        let open_directory = OpenDirectory::open(directory)?;
         let (termination, node) = (watch_termination()?, self.start_node().await?);
-        update_uri_file(&node.publish("build", &host_object(&node).await?)?, &directory.join(URI_FILE))?;
+        let object = host_object(&node).await?;
+        // A URI file in an empty mount point would hide that the disk is unmounted.
+        open_directory.check_identity()?;
+        update_uri_file(&node.publish("build", &object)?, &directory.join(URI_FILE))?;
         update_uri_file(&node.publish_administration("administration")?, &directory.join(ADMINISTRATION_URI_FILE))?;
+        drop((open_directory, object));
         print_line(format_args!("serving {:?}", directory.join(URI_FILE)));
         termination.await;
         // Peers stop choosing this node at once. After the timeout, they repeat the remaining work elsewhere.

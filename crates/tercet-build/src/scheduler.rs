@@ -125,14 +125,19 @@ impl LeastLoadScheduler {
             tracing::warn!(%worker_id, cause, "avoiding a worker");
             self.workers.record_failure(worker_id);
         }
+        // The worker may be the only one that lacks a resource, or that does not reach a shard.
+        avoid_member(&mut constraints.avoided_ids, worker_id);
+        constraints.refusing_ids.remove(&worker_id);
         match &result {
-            // That has emptied the worker's disk, so it goes before those that have refused the job.
             Err(BuildError::Interrupted { used_bytes, .. }) => {
-                constraints.avoided_ids.retain(|&id| id != worker_id);
-                constraints.required_bytes = constraints.required_bytes.max(*used_bytes)
+                constraints.required_bytes = constraints.required_bytes.max(*used_bytes);
+                // That has emptied the worker's disk, so it goes before those that had no space.
+                constraints.avoided_ids.sort_by_key(|id| constraints.refusing_ids.contains(id));
             }
-            // The worker may be the only one that lacks a resource, or that does not reach a shard.
-            _ => avoid_member(&mut constraints.avoided_ids, worker_id),
+            Err(BuildError::SpaceInUse | BuildError::InsufficientSpace(_)) => {
+                _ = constraints.refusing_ids.insert(worker_id)
+            }
+            _ => {}
         }
         if context.is_cancelled() { Err(BuildError::Cancelled) } else { result }
     }
@@ -172,6 +177,8 @@ impl Scheduler for LeastLoadScheduler {
 #[derive(Default)]
 struct Constraints {
     avoided_ids: Vec<NodeId>,
+    /// The workers that had no space at their latest attempt.
+    refusing_ids: HashSet<NodeId>,
     required_bytes: u64,
     is_exclusive: bool,
 }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
+    fs,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     time::Duration,
@@ -12,7 +13,7 @@ use futures_util::stream;
 use tercet::{Node, Remote, ReplicaSet, Uri};
 use tokio::sync::watch;
 
-use crate::{lease::Lease, mount::Mount, placement::LIST_LEASE_DURATION};
+use crate::{lease::Lease, mount::Mount, placement::LIST_LEASE_DURATION, role::URI_FILE};
 
 /// The URI for `tercet top` and `tercet health`.
 pub const ADMINISTRATION_URI_FILE: &str = "administration.uri";
@@ -68,20 +69,18 @@ fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<bool> {
     let (mut files, mut is_complete) = (BTreeSet::from_iter(expand_directories(paths)?), true);
     // A directory that has disappeared is taken for a file. Its members stay.
     let directories = BTreeSet::from_iter(uris.keys().filter_map(|file| file.parent()).map(Path::to_owned));
-    files.retain(|file| directories.contains(file) || !matches!(file.try_exists(), Ok(false)));
+    files.retain(|file| directories.contains(file) || file.is_symlink() || !matches!(file.try_exists(), Ok(false)));
     // A listed directory that has other files is mounted, if perhaps anew.
     let used_directories = BTreeSet::from_iter(files.iter().filter_map(|file| file.parent()).map(Path::to_owned));
     for (file, (_, mount)) in &*uris {
         let is_in_used_directory = file.parent().is_some_and(|parent| used_directories.contains(parent));
         if !is_in_used_directory && mount.is_file_unmounted(file) {
-            is_complete &= paths.contains(file);
+            is_complete &= paths.contains(file) || file.ends_with(URI_FILE);
             files.insert(file.clone());
         }
     }
     ensure!(!files.is_empty(), "there is no URI file in {paths:?}");
     uris.retain(|file, _| files.contains(file) || file.parent().is_some_and(|parent| files.contains(parent)));
-    // No node can add a file to a directory that was removed. The last one of a list may just have moved.
-    let has_other_files = files.iter().any(|file| !directories.contains(file));
     for file in files {
         match load_entry(&file) {
             Ok(entry) => _ = uris.insert(file, entry),
@@ -89,10 +88,10 @@ fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<bool> {
                 let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
                 is_complete &= uris.contains_key(&file)
                     || match kind {
-                        Some(ErrorKind::NotFound) => has_other_files && directories.contains(&file),
-                        // A copy to a full disk leaves an empty file.
+                        Some(ErrorKind::NotFound) => directories.contains(&file) && is_obsolete_directory(&file, uris),
+                        // A copy leaves an empty file on a full disk, and zeros after a crash.
                         Some(ErrorKind::InvalidData) => {
-                            !file.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() == 0)
+                            !(file.is_file() && fs::read(&file).is_ok_and(|bytes| bytes.iter().all(|&byte| byte == 0)))
                         }
                         kind => kind == Some(ErrorKind::IsADirectory),
                     };
@@ -102,6 +101,15 @@ fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<bool> {
     }
     _ = check_conflicts(uris).inspect_err(warn_of_error);
     Ok(is_complete)
+}
+
+/// Returns whether no node can join through the absent `directory`: it was one node's own, or its URIs have moved to other files.
+fn is_obsolete_directory(directory: &Path, uris: &UrisByFile) -> bool {
+    let (own_entries, other_entries): (Vec<_>, Vec<_>) =
+        uris.iter().partition(|(file, _)| file.parent() == Some(directory));
+    own_entries.iter().all(|(file, (uri, _))| {
+        file.ends_with(URI_FILE) || other_entries.iter().any(|(_, (other_uri, _))| other_uri == uri)
+    })
 }
 
 fn warn_of_error(error: &anyhow::Error) {

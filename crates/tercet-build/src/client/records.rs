@@ -7,7 +7,7 @@ use std::{
     time::SystemTime,
 };
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use tercet::{Bytes, NodeId};
 
 use super::Client;
@@ -71,7 +71,14 @@ impl Client {
     /// Stores `content` in place of what `lookup` found. A record from a later lookup takes precedence over it.
     pub(crate) async fn replace_record(&self, lookup: &RecordLookup, content: Bytes) -> Result<()> {
         let record = Record { version: lookup.next_version, content };
-        retry_operation(|| self.write_copies(lookup, &record)).await?;
+        let stale_ids = retry_operation(|| self.write_copies(lookup, &record)).await?;
+        let discard_copy = |id| self.discard_copy(id, lookup.key, record.version);
+        // A restore of the other shards would make a remaining copy of a different record the latest.
+        if lookup.content.as_ref() != Some(&record.content) {
+            try_join_all(stale_ids.into_iter().map(|id| retry_operation(move || discard_copy(id)))).await?;
+        } else {
+            join_all(stale_ids.into_iter().map(discard_copy)).await;
+        }
         self.cache_version(lookup.key, record.version);
         Ok(())
     }
@@ -111,7 +118,8 @@ impl Client {
         }
     }
 
-    async fn write_copies(&self, lookup: &RecordLookup, record: &Record) -> Result<()> {
+    /// Returns the shards that had a copy, and have not stored `record`.
+    async fn write_copies(&self, lookup: &RecordLookup, record: &Record) -> Result<Vec<NodeId>> {
         let write_copy = async |id| {
             let shard = get_member(&self.shards.members, id)?;
             self.record_disk_failure(
@@ -134,19 +142,20 @@ impl Client {
             let message = format!("no shard can store the record of {} yet", lookup.key);
             return Err(results.into_iter().find_map(Result::err).unwrap_or(BuildError::Unavailable(message)));
         }
-        let discard_copy = async |id| {
-            let shard = get_member(&self.shards.members, id)?;
-            abandon_if_suspect(&shard, shard.discard_record(lookup.key, record.version)).await
-        };
         let failed_ids = ids.into_iter().zip(results).filter(|(_, result)| result.is_err()).map(|(id, _)| id);
-        let stale_ids =
-            Vec::from_iter(failed_ids.filter(|&id| lookup.holder_ids.contains(&id) && !self.shards.has_left(id)));
-        // A restore of the other shards would make a remaining copy the latest. Only a failed disk may keep one.
-        let results = join_all(stale_ids.into_iter().map(&discard_copy)).await;
-        results
-            .into_iter()
-            .find(|result| is_different && !matches!(result, Ok(()) | Err(BuildError::Io(_))))
-            .unwrap_or(Ok(()))
+        Ok(failed_ids.filter(|id| lookup.holder_ids.contains(id)).collect())
+    }
+
+    /// Discards the copy on the shard `id` if it is older than `version`. A failed disk or a shard that has left keeps it.
+    async fn discard_copy(&self, id: NodeId, key: Digest, version: u64) -> Result<()> {
+        if self.shards.has_left(id) {
+            return Ok(());
+        }
+        let shard = get_member(&self.shards.members, id)?;
+        match abandon_if_suspect(&shard, shard.discard_record(key, version)).await {
+            Err(BuildError::Io(_)) => Ok(()),
+            result => result,
+        }
     }
 
     /// Returns whether a shard that can hold `key` has already outlasted the retries of a lookup, and still fails.

@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 use tercet::{Node, Reference};
 use tercet_build::{
+    Client,
     cluster::list_uri_files,
     role::{load_uris, watch_members},
 };
@@ -107,4 +108,54 @@ async fn cluster_restarts_a_shard_only_once_its_disk_is_back() {
     run_script(directory.path(), "rm disk/node.*");
     restart_process(&mut cluster.shards[0], Signal::KILL).await;
     run_script(directory.path(), "umount -l shard-0");
+}
+
+#[tokio::test]
+async fn shard_whose_disk_is_unmounted_during_its_start_writes_nothing_to_the_mount_point() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let directory = prepare_directory("mkdir disk shard-0; mount --bind disk shard-0");
+    let Fixture { cluster, directory, .. } = &mut Fixture::start_in(directory).await;
+    // The shard removes the second file when it opens its store, and then waits because of the first.
+    run_script(directory.path(), "touch disk/node.leases disk/upload-Ab12Cd");
+    cluster.shards[0].send_signal(Signal::KILL).unwrap();
+    let (_, ()) = tokio::join!(cluster.shards[0].restart(), async {
+        wait_until(|| !directory.path().join("disk/upload-Ab12Cd").exists()).await;
+        run_script(directory.path(), "umount -l shard-0");
+    });
+    assert!(!directory.path().join("shard-0/node.uri").exists());
+}
+
+#[tokio::test]
+async fn client_uploads_while_the_listed_directory_of_another_shard_is_unmounted() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let directory = prepare_directory("mkdir disk shard-0; mount --bind disk shard-0");
+    let Fixture { cluster, directory, .. } = &Fixture::start_shards_in(2, directory).await;
+    let (node, paths) =
+        (Node::builder().start().await.unwrap(), ["shard-0", "shard-1"].map(|name| directory.path().join(name)));
+    let client = Client::watch_lists(&node, paths.into(), list_uri_files(&cluster.schedulers)).await.unwrap();
+    run_script(directory.path(), "umount -l shard-0");
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    upload_input(&client, "input", "content").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a deleted link is taken for an unmounted disk")]
+async fn cluster_restarts_a_shard_whose_link_to_another_disk_is_deleted() {
+    let (directory, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    // The link and its target need different mounts, also if temporary files are in memory.
+    let directory = if directory.path().canonicalize().unwrap().starts_with("/dev/shm") {
+        tempfile::tempdir_in("/var/tmp").unwrap()
+    } else {
+        directory
+    };
+    let link = directory.path().join("shard-0");
+    std::os::unix::fs::symlink(disk.path(), &link).unwrap();
+    let Fixture { cluster, .. } = &mut Fixture::start_in(directory).await;
+    cluster.shards[0].send_signal(Signal::KILL).unwrap();
+    fs::remove_file(link).unwrap();
+    assert!(cluster.shards[0].restart().await.is_ok(), "a deleted link is taken for an unmounted disk");
 }

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::join_all};
 use rustix::process::{Pid, Signal, kill_process};
 use tercet::{Bytes, Health, Node, ReplicaSet};
 use tercet_build::{
@@ -370,6 +370,35 @@ async fn client_reports_no_miss_while_it_cannot_read_a_new_uri_file() {
 #[tokio::test]
 async fn client_reports_no_miss_while_a_new_uri_file_is_empty() {
     search_during_failed_join(|path| fs::write(path, "")).await;
+}
+
+#[tokio::test]
+async fn client_reports_no_miss_while_a_new_uri_file_has_only_zeros() {
+    search_during_failed_join(|path| fs::write(path, [0; 100])).await;
+}
+
+#[tokio::test]
+async fn client_reports_no_miss_while_the_target_of_a_linked_uri_file_is_absent() {
+    search_during_failed_join(|path| std::os::unix::fs::symlink("unmounted/node.uri", path)).await;
+}
+
+#[tokio::test]
+async fn client_reports_no_miss_while_one_of_its_list_directories_is_absent() {
+    let (Fixture { cluster, directory, .. }, node) =
+        (&Fixture::start_shards(3).await, Node::builder().start().await.unwrap());
+    let ([uri_directory, moved_directory], uri_files) =
+        (["uris", "moved"].map(|name| directory.path().join(name)), list_uri_files(&cluster.shards));
+    fs::create_dir(&uri_directory).and_then(|()| fs::copy(&uri_files[1], uri_directory.join("second.uri"))).unwrap();
+    let paths = vec![uri_files[0].clone(), uri_directory.clone()];
+    let client = Client::watch_lists(&node, paths, list_uri_files(&cluster.schedulers)).await.unwrap();
+    fs::rename(&uri_directory, &moved_directory)
+        .and_then(|()| fs::copy(&uri_files[2], moved_directory.join("third.uri")))
+        .unwrap();
+    upload_input(&connect_to_shards(cluster, 2..3).await, "input", "content").await;
+    let digests = [hash_text("content")];
+    let restore_directory =
+        tokio::time::sleep(Duration::from_secs(2)).map(|()| fs::rename(moved_directory, uri_directory).unwrap());
+    assert_eq!(tokio::join!(client.find_blobs(&digests), restore_directory).0.unwrap().len(), 1);
 }
 
 /// Searches for a blob on a shard whose URI file is at first what `create_file` leaves.

@@ -1,8 +1,11 @@
 //! A confirmed record is never replaced by an older or a damaged one.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::PathBuf,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
-use parking_lot::Mutex;
 use rustix::process::Resource;
 use tercet::{CallInfo, Interceptor, Node};
 use tercet_build::{Client, Digest, cluster::list_uri_files, role::load_uris};
@@ -148,14 +151,24 @@ async fn replacement_that_fails_leaves_the_confirmed_record() {
     assert_eq!(client.read_record(key).await.unwrap().unwrap(), "confirmed");
 }
 
-/// Refuses one call for each of its methods, like a shard that is briefly down.
-struct CallRefuser(Mutex<Vec<&'static str>>);
+/// Refuses every other `write_record`, and a `discard_record` that follows one, like two shards that restart in turn.
+#[derive(Default)]
+struct CallRefuser {
+    has_refused_write: AtomicBool,
+    is_after_write: AtomicBool,
+}
 
 impl Interceptor for CallRefuser {
     fn before_call(&self, info: &mut CallInfo) -> Result<(), String> {
-        let mut methods = self.0.lock();
-        let index = methods.iter().position(|&method| method == info.method());
-        index.map_or(Ok(()), |index| Err(format!("{} is refused", methods.remove(index))))
+        let is_refused = match info.method() {
+            "write_record" => {
+                self.is_after_write.store(true, Ordering::Relaxed);
+                !self.has_refused_write.fetch_not(Ordering::Relaxed)
+            }
+            "discard_record" => self.is_after_write.swap(false, Ordering::Relaxed),
+            _ => false,
+        };
+        if is_refused { Err("the shard is down".into()) } else { Ok(()) }
     }
 }
 
@@ -178,8 +191,7 @@ async fn restore_in_place_is_a_miss_although_a_shard_was_down_during_the_replace
     let (fixture, key) = (&Fixture::start_shards(2).await, hash_text("key"));
     let [shards, schedulers] =
         [&fixture.cluster.shards, &fixture.cluster.schedulers].map(|role| load_uris(&list_uri_files(role)).unwrap());
-    let refuser = CallRefuser(vec!["write_record", "discard_record"].into());
-    let node = Node::builder().interceptor(refuser).start().await.unwrap();
+    let node = Node::builder().interceptor(CallRefuser::default()).start().await.unwrap();
     let writer = Client::connect(&node, &shards, &schedulers).await.unwrap();
     // The first attempt at a record confirms nothing until the shards have joined.
     let replace_record = async {

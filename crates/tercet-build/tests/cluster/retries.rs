@@ -186,3 +186,44 @@ async fn job_that_every_worker_has_refused_returns_to_the_busier_one() {
     let result = scheduler.execute(1, job.clone()).timeout(job.timeout).await.unwrap();
     assert!(matches!(result, Err(BuildError::OutputType(_))), "{result:?}");
 }
+
+/// A worker that fails jobs with these errors, and then runs them.
+struct FailingWorker(Mutex<Vec<BuildError>>);
+
+impl Worker for FailingWorker {
+    async fn run(&self, _: Assignment) -> Result<JobResult, BuildError> {
+        Err(self.0.lock().pop().unwrap_or(BuildError::OutputType("the job has run".into())))
+    }
+}
+
+/// Returns whether a job runs on one of these workers, each of which has a node of its own.
+async fn try_failing_workers(errors_by_worker: Vec<Vec<BuildError>>) -> bool {
+    let (Fixture { cluster, .. }, node) = (&Fixture::start().await, Node::bind("127.0.0.1:0").await.unwrap());
+    let (mut hosts, mut uris) = (Vec::new(), Vec::new());
+    for errors in errors_by_worker {
+        let host = Node::bind("127.0.0.1:0").await.unwrap();
+        uris.push(host.publish("worker", &WorkerRef::new(&host, FailingWorker(errors.into()))).unwrap());
+        hosts.push(host);
+    }
+    let workers = ReplicaSet::<WorkerRef>::new(&node, uris);
+    wait_until(|| workers.list_ids().into_iter().all(|id| workers.get_handle(id).unwrap().current().is_some())).await;
+    let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
+    let (scheduler, job) =
+        (SchedulerRef::new(&node, LeastLoadScheduler::new(shards, workers)), create_job("", Vec::new(), &[]));
+    matches!(scheduler.execute(0, job.clone()).timeout(job.timeout).await.unwrap(), Err(BuildError::OutputType(_)))
+}
+
+#[tokio::test]
+async fn interrupted_job_returns_to_a_worker_that_has_lost_it() {
+    let interruptions = (0..5).map(|_| BuildError::Interrupted { cause: "the disk is full".into(), used_bytes: 0 });
+    let outage = BuildError::Unavailable("the worker has restarted".into());
+    assert!(try_failing_workers(vec![interruptions.collect(), vec![outage]]).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the small workers have used up the retries")]
+async fn job_waits_for_one_large_worker_among_many_small_ones() {
+    let list_refusals = |_| Vec::from_iter((0..100).map(|_| BuildError::InsufficientSpace("the disk is small".into())));
+    let errors_by_worker = (0..50).map(list_refusals).chain([Vec::from([0; 5].map(|_| BuildError::SpaceInUse))]);
+    assert!(try_failing_workers(errors_by_worker.collect()).await, "the small workers have used up the retries");
+}
