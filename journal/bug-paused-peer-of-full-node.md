@@ -7,14 +7,16 @@ their calls never ran. A node with many hosts lost large results in the same way
 
 **Cause.** A node that is short of memory frees the unfilled part of a suspect peer's payloads, so that dead peers do not hold it. It
 cannot take back their credit, so it failed a payload whose bytes arrived when others had that memory. It even granted credit to
-peers that were already suspect, and freed that memory at once.
+peers that were already suspect, and freed that memory at once. And it withdrew unused extra credit after 2 s, so a payload that a paused
+caller began before it had read the withdrawal needed free memory too. That third cause showed only after the others were fixed.
 
 **Fix.** Such a node grants no payload to a suspect peer. The arguments of a detached call keep their memory, unless the caller's port is
-closed. Any other payload may take its memory back from the reserve.
+closed. Any other payload may take its memory back from the reserve. Withdrawn extra credit stays valid, and counts as promised, until the peer has answered.
 
 **Open.** If the reserve is used up too, an awaited call is `NotExecuted`, and a result is lost as `OutcomeUnknown`. Taking the memory anyway would
 let peers that fall silent in turns exceed the limit without a bound, and never freeing it lets dead peers stop every large call.
 
-**Cost.** A caller that falls silent during a detached call's transfer holds that memory until its lease ends.
+**Cost.** A caller that falls silent during a detached call's transfer holds that memory until its lease ends. A silent peer's extra credit
+narrows the windows of other streams for as long.
 
 **Tests.** `rpc/tests/memory_waits.rs`. `complete_the_freed_arguments_of_a_suspect_caller_without_a_reserve` is expected to fail.

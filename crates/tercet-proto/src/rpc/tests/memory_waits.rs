@@ -106,6 +106,28 @@ fn grant_no_scarce_memory_to_a_suspect_caller() {
     }
 }
 
+#[test]
+fn honor_extra_credit_until_its_withdrawal_has_reached_the_caller() {
+    for silence_ms in (2500..7000).step_by(500) {
+        let (mut network, reference, mut other_account) = create_network();
+        network.start_call(reference, create_call(vec![0; ARGUMENT_BYTES]));
+        network.run_until(|network| !network.requests[HOST].is_empty());
+        network.answer_requests(HOST);
+        network.isolated = Some(CALLER);
+        network.run_for(Duration::from_millis(silence_ms));
+        other_account.set(Category::IncomingCalls, MAX_BYTES);
+        let id = network.start_call(reference, create_call(vec![0; ARGUMENT_BYTES]));
+        network.endpoints[CALLER].call(id).detach();
+        network.run_for(Duration::ZERO);
+        network.isolated = None;
+        network.run_for(10 * SECOND);
+        assert_eq!(network.answer_requests(HOST).len(), 1, "silence_ms={silence_ms}");
+        network.run_for(10 * SECOND);
+        drop(other_account);
+        assert_eq!(network.endpoints[HOST].0.tables.node.quota.count_committed_bytes(), 0);
+    }
+}
+
 fn starts_awaited_call_after_silence(other_bytes: usize) -> bool {
     let (mut network, reference, mut other_account) = create_network();
     start_transfer(&mut network, reference, false);

@@ -120,7 +120,7 @@ impl Receivers {
         // A correct sender exceeds the initial credit only with bytes that crossed a lower limit, so those need memory.
         let total = self.usage().uncredited + uncredited_bytes;
         if uncredited_bytes > 0
-            && total > INITIAL_CREDIT_BYTES + self.payloads.extra_credit
+            && total > INITIAL_CREDIT_BYTES + self.payloads.max_extra_credit
             && let Err(error) = context.check_memory(total, uncredited_bytes)
         {
             return Ok(Some(StreamError::Broken(error.into())));
@@ -169,7 +169,7 @@ impl Receivers {
         let Usage { promised, payloads, expected, .. } = self.usage();
         let needs_sweep = promised > 0 || self.bulk_window > 0;
         self.sweep_at = needs_sweep.then(|| self.sweep_at.unwrap_or(now + context.compute_credit_lifetime() / 4));
-        context.account.set_promised_bytes(promised + self.payloads.extra_credit.saturating_sub(payloads));
+        context.account.set_promised_bytes(promised + self.payloads.count_promised_bytes().saturating_sub(payloads));
         context.report_usage(Incoming, expected, Backlog::default());
     }
 

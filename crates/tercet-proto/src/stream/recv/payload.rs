@@ -6,11 +6,13 @@
 use std::collections::BTreeSet;
 
 use super::{Receiver, Receivers};
+use crate::link::Link;
 use crate::memory::{Category, Overdraft, RETRY_INTERVAL, Reservation};
 use crate::packet::ChannelId;
 use crate::stream::ChannelKey::Recv;
 use crate::stream::progress::ProgressTracker;
 use crate::stream::{INITIAL_CREDIT_BYTES, StreamContext, StreamFrame};
+use crate::timers::PROBE_INTERVAL;
 use crate::transfer::Direction::Incoming;
 use crate::{Limit, LimitError, StreamError, Time};
 
@@ -25,8 +27,11 @@ pub(super) struct PayloadQueue {
     /// What the node's total of incoming results has of this session.
     pub result_bytes: usize,
     /// What was added to the initial credit, and until when.
-    pub extra_credit: usize,
+    extra_credit: usize,
     credit_expiry: Time,
+    /// The most extra credit that the sender may still use, because it may not have learned of a withdrawal.
+    pub max_extra_credit: usize,
+    is_withdrawal_overdue: bool,
 }
 
 struct MemoryWait {
@@ -46,12 +51,41 @@ impl PayloadQueue {
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        self.wait.iter().map(|wait| wait.retry_at).chain((self.extra_credit > 0).then_some(self.credit_expiry)).min()
+        self.wait
+            .iter()
+            .map(|wait| wait.retry_at)
+            .chain((self.max_extra_credit > 0).then_some(self.credit_expiry))
+            .min()
     }
 
     fn send_extra_credit(&mut self, context: &mut StreamContext, byte_count: usize) {
         (self.extra_credit, self.credit_expiry) = (byte_count, context.link.now() + context.compute_credit_lifetime());
+        self.max_extra_credit = self.max_extra_credit.max(byte_count);
         context.send_frame(StreamFrame::ExtraCredit(byte_count));
+    }
+
+    /// Returns the extra credit that other sessions cannot get.
+    pub fn count_promised_bytes(&self) -> usize {
+        if self.is_withdrawal_overdue { self.max_extra_credit } else { self.extra_credit }
+    }
+
+    /// Withdraws unused extra credit. A payload that crosses the withdrawal cannot wait for memory, so the credit stays
+    /// valid until a lifetime after the sender has answered.
+    fn expire_extra_credit(&mut self, context: &mut StreamContext) {
+        let now = context.link.now();
+        if self.max_extra_credit == 0 || now < self.credit_expiry {
+            return;
+        }
+        if self.extra_credit > 0 {
+            return self.send_extra_credit(context, 0);
+        }
+        let since = context.link.get().and_then(Link::unacknowledged_since);
+        let is_overdue =
+            since.is_some_and(|since| since + PROBE_INTERVAL <= now) && !context.link.is_peer_port_closed();
+        if !std::mem::replace(&mut self.is_withdrawal_overdue, is_overdue) && !is_overdue {
+            self.max_extra_credit = 0;
+        }
+        self.credit_expiry = now + context.compute_credit_lifetime();
     }
 
     /// Returns whether `length` bytes may be allocated beside `allocated` ones. If not, starts or continues a wait.
@@ -147,9 +181,7 @@ impl Receivers {
 
     /// Takes back unused extra credit, and the memory that a suspect peer has not filled if the node is short of it.
     pub fn release_unused_memory(&mut self, context: &mut StreamContext) {
-        if self.payloads.extra_credit > 0 && self.payloads.credit_expiry <= context.link.now() {
-            self.payloads.send_extra_credit(context, 0);
-        }
+        self.payloads.expire_extra_credit(context);
         if context.link.is_suspect() || self.usage().payloads == 0 {
             self.payloads.overdraft = None;
         }
