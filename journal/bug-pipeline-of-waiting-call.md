@@ -8,9 +8,10 @@
 **Cause.** A detached call outlasts its timeout, but reports its outcome then. Every outcome broke the call's promise, whose release made
 the host discard the calls on it.
 
-**Fix.** If nobody awaits the call and its promise has detached calls, the promise waits for the answer. It breaks if the call has had its timeout
-and the retention of 100 s to run, counted from the end of its wait. A promise without detached calls still breaks at the timeout.
+**Fix.** If nobody awaits the call, it is still to run uncancelled, and its promise has detached calls, the promise waits for the answer or for the host's
+`Overdue`. A host sends that before the reply of such a handler that has passed its deadline.
 
-**Cost.** `ready()` on such a promise waits 100 s longer for a hung handler.
+**Failed attempt.** Keeping the promise of every detached call for 100 s more. A model that tested it got `Ok` from the incomplete object that a
+cancelled handler had returned. So a timeout that the program has set still breaks the promise, since that call starts cancelled.
 
 **Tests.** `rpc/tests/pipelines.rs`

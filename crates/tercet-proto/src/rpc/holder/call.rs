@@ -34,8 +34,6 @@ pub(in crate::rpc) struct Call {
     pub(super) content: Option<Content>,
     /// The pipelined reference to the result. The call holds one handle.
     pub promise: Option<ReferenceId>,
-    /// If it keeps `promise` after its outcome: the latest time at which it may have waited behind another call.
-    pub(super) blocked_until: Time,
     /// Once it is sent: the end of the wormhole for the gifts that directly precede it.
     pub earlier_wormhole_end: WormholeEnd,
     pub flags: CallFlags,

@@ -3,7 +3,6 @@
 use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
-const RETENTION: Duration = Duration::from_secs(100);
 
 /// Detaches a call with `timeout`, and `call_count` calls on its promise. Returns that call and the promise.
 fn detach_pipeline(
@@ -33,19 +32,19 @@ fn list_payloads(network: &mut Network, host: usize) -> Vec<u8> {
 #[test]
 fn run_a_detached_pipeline_behind_a_long_call() {
     // The longer payload leaves no credit for the pipeline.
-    for (timeout, job_bytes) in [(None, 0), (None, 40_000), (Some(SECOND), 0), (Some(SECOND), 40_000)] {
+    for job_bytes in [0, 40_000] {
         let host_config = Config { max_buffered_bytes_per_peer: 64 << 10, ..Config::default() };
         let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
         let reference = network.obtain_reference(CALLER, HOST);
         network.start_call(reference, OutgoingCall { timeout: Some(600 * SECOND), ..create_call(vec![0; job_bytes]) });
-        let (_, promise) = detach_pipeline(&mut network, reference, timeout, 3);
+        let (_, promise) = detach_pipeline(&mut network, reference, None, 3);
         let job = network.take_request(HOST).unwrap();
         network.run_for(650 * SECOND);
         network.endpoints[HOST].request(job.id).finish(Ok(OutgoingMessage::default()));
         let creation = network.take_request(HOST).unwrap();
         network.run_for(20 * SECOND);
         network.return_new_object(HOST, &creation);
-        assert_eq!(list_payloads(&mut network, HOST), [0, 1, 2], "timeout={timeout:?}, job_bytes={job_bytes}");
+        assert_eq!(list_payloads(&mut network, HOST), [0, 1, 2], "job_bytes={job_bytes}");
         assert_eq!(network.endpoints[CALLER].reference(promise).poll_ready(), Poll::Ready(Ok(())));
     }
 }
@@ -66,16 +65,56 @@ fn run_a_detached_pipeline_at_another_host_after_a_partition() {
 }
 
 #[test]
-fn break_the_promise_of_a_hung_call_after_its_timeout_or_the_retention_of_its_detached_calls() {
+fn break_the_promise_of_a_hung_call_at_the_deadline_of_its_handler() {
     let timeout = Config::default().call_timeout;
-    for (call_count, expected) in [(0, timeout), (1, timeout + RETENTION)] {
+    for (call_count, expected) in [(0, timeout), (1, timeout + 20 * SECOND)] {
         let mut network = Network::new(&Config::default());
         let reference = network.obtain_reference(CALLER, HOST);
+        network.start_call(reference, OutgoingCall::default());
         let (_, promise) = detach_pipeline(&mut network, reference, None, call_count);
-        network.run_for(expected - SECOND);
+        network.run_for(20 * SECOND);
+        let job = network.requests[HOST].pop_front().unwrap();
+        network.endpoints[HOST].request(job.id).finish(Ok(OutgoingMessage::default()));
+        network.run_for(expected - 21 * SECOND);
         assert!(!is_broken(&mut network, promise), "call_count={call_count}");
         network.run_for(2 * SECOND);
         assert!(is_broken(&mut network, promise), "call_count={call_count}");
+    }
+}
+
+/// A handler that stops at its cancellation or its deadline may return an incomplete object.
+#[test]
+fn resolve_no_promise_to_the_result_of_a_handler_that_was_cancelled_or_overdue() {
+    let triggers: [(_, fn(&mut Network, ReferenceId)); 4] = [
+        (Some(2 * SECOND), |network, _| network.run_for(3 * SECOND)),
+        (None, |network, _| network.run_for(31 * SECOND)),
+        // The handler returns before the host's timer has fired.
+        (None, |network, _| {
+            network.set_time(network.now + 30 * SECOND);
+            network.isolated = Some(CALLER);
+            network.poll_endpoint(CALLER);
+        }),
+        (None, |network, reference| {
+            let certificate = network.issue_certificate(reference);
+            network.endpoints[CALLEE].redeem(certificate);
+            network.isolated = Some(CALLER);
+            network.run_for(8 * SECOND);
+        }),
+    ];
+    for (index, (timeout, trigger)) in triggers.into_iter().enumerate() {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        let (_, promise) = detach_pipeline(&mut network, reference, timeout, 1);
+        let call = OutgoingCall { timeout: Some(600 * SECOND), ..create_call(vec![1]) };
+        let id = network.start_call(promise, call);
+        let creation = network.take_request(HOST).unwrap();
+        trigger(&mut network, reference);
+        network.return_new_object(HOST, &creation);
+        network.isolated = None;
+        network.answer_requests(HOST);
+        network.run_for(5 * SECOND);
+        assert!(matches!(network.find_outcome(id), Some(Err(CallError::OutcomeUnknown(_)))), "index={index}");
+        assert!(is_broken(&mut network, promise), "index={index}");
     }
 }
 
@@ -90,9 +129,12 @@ fn break_a_retained_promise_once_its_call_ends_without_a_reference_or_is_cancell
     for (index, trigger) in triggers.into_iter().enumerate() {
         let mut network = Network::new(&Config::default());
         let reference = network.obtain_reference(CALLER, HOST);
+        network.isolated = Some(CALLER);
         let (id, promise) = detach_pipeline(&mut network, reference, None, 1);
-        let creation = network.take_request(HOST).unwrap();
         network.run_for(40 * SECOND);
+        network.isolated = None;
+        network.run_until(|network| !network.requests[HOST].is_empty());
+        let creation = network.take_request(HOST).unwrap();
         assert!(network.endpoints[CALLER].reference(promise).poll_ready().is_pending());
         trigger(&mut network, id, &creation);
         network.run_for(SECOND);

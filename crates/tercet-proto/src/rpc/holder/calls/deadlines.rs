@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use crate::rpc::frame::{CallFlags, CallUpdate};
+use crate::rpc::holder::HolderTimer;
 use crate::rpc::holder::call::{Call, Delivery, Evidence};
-use crate::rpc::holder::{HolderTimer, State};
 use crate::rpc::partition::{Tables, Task};
 use crate::time::Timer;
-use crate::{CallId, Config, RejectReason, StreamError, StreamId, Time, UnknownReason};
+use crate::{CallError, CallId, Config, ReferenceId, RejectReason, StreamError, StreamId, Time, UnknownReason};
 
 const CHECKS_PER_RETENTION: u32 = 16;
 
@@ -50,6 +50,7 @@ impl Tables {
         let timeout =
             Some(self.calls[id].timeout).filter(|own| own.as_micros() == timeout.as_micros()).unwrap_or(timeout);
         self.calls.set_drain_delay(id, false);
+        self.break_promise(id, Evidence::None);
         let reason = if is_for_gift {
             UnknownReason::SilentGiver { silence: timeout }
         } else {
@@ -84,6 +85,9 @@ impl Tables {
         let reason =
             blocked_by.map_or(UnknownReason::Timeout { timeout }, |method| UnknownReason::Blocked { timeout, method });
         let (flags, is_parked) = (call.flags, is_unsent && call.keeps_streams());
+        // A call that is still to run uncancelled keeps its promise for the detached calls on it, until it is overdue.
+        let runs_uncancelled = call.is_ignored && call.is_listed() && (is_parked || call.has_handler_timeout());
+        let keeps_promise = runs_uncancelled && call.promise.is_some_and(|promise| self.has_detached_calls(promise));
         // The host discards the calls of a holder that leaves before it has accepted its confirmation.
         let is_required = call.is_pending() && call.is_listed() && call.is_detached();
         let must_accept = is_required && !is_unsent && !flags.contains(CallFlags::ACCEPTS);
@@ -94,8 +98,11 @@ impl Tables {
             self.references[reference].must_accept = true;
             self.outbox.schedule_reference(reference);
         }
-        match is_parked {
-            true if is_required => self.report_unknown_outcome(id, reason),
+        if !keeps_promise {
+            self.break_promise(id, Evidence::None);
+        }
+        match is_parked || keeps_promise {
+            true if is_required => self.report_outcome(id, Err(CallError::OutcomeUnknown(reason))),
             true => {}
             false => self.abandon_call(id, reason, &StreamError::Timeout { timeout }),
         }
@@ -103,31 +110,12 @@ impl Tables {
             call if call.has_handler_timeout() => call.flags = flags,
             call => call.update_host(&mut self.outbox, CallUpdate::Expire),
         }
-        [is_unsent.then(|| self.retain_unsent_call(id)), self.retain_promise(id)].into_iter().flatten().min()
+        is_unsent.then(|| self.retain_unsent_call(id))
     }
 
-    /// Breaks the promise that an expired call has kept, once the call has had its timeout and the retention to run.
-    /// Returns when to check again.
-    fn retain_promise(&mut self, id: CallId) -> Option<Time> {
-        let (now, call) = (self.now, &self.calls.entries[id]);
-        call.promise.filter(|_| call.is_listed())?;
-        let (reference, retention) =
-            (&mut self.references[call.reference], compute_retention(&self.config, call.timeout));
-        let next_check = now + retention / CHECKS_PER_RETENTION;
-        // The host ends the wait of a call that cannot start.
-        let is_blocked = call.is_unsent()
-            || (reference.error().is_none() && !matches!(reference.state, State::Confirmed { is_open: true }))
-            || reference.calls.find_first_pending(|id| self.calls.entries[id].is_pending()) < call.position;
-        let call = &mut self.calls.entries[id];
-        if is_blocked {
-            call.blocked_until = next_check;
-        }
-        let deadline =
-            call.progress_at.max(call.blocked_until).max(reference.calls.progress_at) + call.timeout + retention;
-        if deadline <= now {
-            self.break_promise(id, Evidence::None);
-        }
-        (now < deadline).then_some(deadline.min(next_check))
+    fn has_detached_calls(&self, id: ReferenceId) -> bool {
+        let list = &self.references[id].calls;
+        list.sent().chain(list.unsent()).any(|id| self.calls[id].is_detached())
     }
 
     /// Keeps an expired call that a gift or a later call must not overtake, and asks the host to break its

@@ -215,19 +215,7 @@ impl Tables {
         let Some(call) = self.calls.find_pending(id) else { return };
         call.flags.set(CallFlags::CANCELLED, true);
         self.fail_call_streams(id, stream_error);
-        self.report_unknown_outcome(id, reason);
-    }
-
-    /// The promise of a call that nobody awaits, and that must still run, is kept for the detached calls on it.
-    fn report_unknown_outcome(&mut self, id: CallId, reason: UnknownReason) {
-        let call = &self.calls[id];
-        let has_detached_calls = |promise: ReferenceId| {
-            let list = &self.references[promise].calls;
-            list.sent().chain(list.unsent()).any(|id| self.calls[id].is_detached())
-        };
-        if !(call.is_ignored && call.deadline() < Time::MAX && call.promise.is_some_and(has_detached_calls)) {
-            self.break_promise(id, Evidence::None);
-        }
+        self.break_promise(id, Evidence::None);
         self.report_outcome(id, Err(CallError::OutcomeUnknown(reason)));
     }
 

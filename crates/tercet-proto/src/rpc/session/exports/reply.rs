@@ -29,6 +29,13 @@ impl ActiveSession<'_> {
         let (mut call, reply, rights) = exports.update(context, name.reference, |export, context| {
             let is_blocking = export.queue.blocking_call().is_some_and(|call| call.position == name.position);
             let call = export.queue.finish(name.position)?;
+            // Its caller has no timer for the promise, and a handler can see its deadline before the export's timer fires.
+            if call.promise.is_some()
+                && call.has_handler_timeout()
+                && call.deadline().is_some_and(|time| time <= context.now())
+            {
+                context.send(&ImportFrame::Overdue { call: name, timeout: call.timeout, is_for_gift: false });
+            }
             context.peer.incoming_latency.add_sample(context.now() - call.arrived_at);
             let result = match result {
                 Ok(reply) => {
