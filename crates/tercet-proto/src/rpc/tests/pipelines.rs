@@ -85,7 +85,8 @@ fn break_the_promise_of_a_hung_call_at_the_deadline_of_its_handler() {
 /// A handler that stops at its cancellation or its deadline may return an incomplete object.
 #[test]
 fn resolve_no_promise_to_the_result_of_a_handler_that_was_cancelled_or_overdue() {
-    let triggers: [(_, fn(&mut Network, ReferenceId)); 4] = [
+    type Trigger = fn(&mut Network, ReferenceId);
+    let triggers: [(_, Trigger); 4] = [
         (Some(2 * SECOND), |network, _| network.run_for(3 * SECOND)),
         (None, |network, _| network.run_for(31 * SECOND)),
         // The handler returns before the host's timer has fired.
