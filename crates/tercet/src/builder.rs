@@ -190,7 +190,8 @@ impl NodeBuilder {
     /// Starts the node on a new thread with a single-threaded runtime, which ends when the node has shut down.
     ///
     /// Handlers, and tasks that they spawn, run on the thread, so the application's other tasks cannot delay them.
-    /// [`Node::shutdown`] returns once the handlers that it has interrupted are dropped, with their objects.
+    /// [`Node::shutdown`] returns once the handlers that it has interrupted are dropped, with their objects. Other
+    /// tasks are dropped just afterwards, so a process that is about to exit must end those with unsaved data itself.
     pub async fn start_on_thread(self) -> Result<Node, StartError> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let run_thread = move || match tokio::runtime::Builder::new_current_thread().enable_all().build() {
