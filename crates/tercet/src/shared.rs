@@ -57,6 +57,8 @@ pub(crate) struct State {
     pub endpoint: Endpoint,
     /// The partition has no driver any more.
     pub is_stopped: bool,
+    /// When the first change since the driver's previous iteration has notified it.
+    pub notified_at: Option<Time>,
     pub calls: CallTable,
     pub reference_waiters: FxHashMap<ReferenceId, Arc<Notify>>,
     pub revocations: FxHashMap<RevokerId, Vec<oneshot::Sender<Result<(), ReferenceError>>>>,
@@ -75,6 +77,7 @@ impl Shared {
             let state = State {
                 endpoint,
                 is_stopped: false,
+                notified_at: None,
                 calls: CallTable::default(),
                 reference_waiters: FxHashMap::default(),
                 revocations: FxHashMap::default(),
@@ -135,7 +138,8 @@ impl Shared {
 
     /// Applies a change to the endpoint, and wakes the driver to act on it. The output is dropped without the lock.
     pub(crate) fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
-        let (mut state, _) = self.lock_and_set_time();
+        let (mut state, now) = self.lock_and_set_time();
+        state.notified_at.get_or_insert(now);
         let output = change(&mut state);
         if state.is_stopped {
             deliver_final_events(&WeakNode::for_stopped_partition(self), state);

@@ -259,6 +259,10 @@ impl Driver {
         let has_woken_partition = self.shared.mailbox.send_messages(&mut state.endpoint);
         let is_draining = matches!(state.endpoint.phase(), Phase::Draining | Phase::ShuttingDown);
         let is_closed = state.is_stopped || state.endpoint.is_closed();
+        // The simulator's recorded seeds depend on its earlier timing (`journal/bug-starved-run-queue.md`).
+        if let Some(time) = state.notified_at.take().filter(|_| !shared.runtime.is_simulated) {
+            self.starvation.record_notification(time);
+        }
         let starvation_change = self.starvation.finish_iteration(now);
         starvation_change.inspect(|&is_starved| shared.is_starved.store(is_starved, Relaxed));
         let call_wakers = if starvation_change == Some(true) { state.calls.take_wakers() } else { Vec::new() };

@@ -36,6 +36,12 @@ impl StarvationDetector {
         (self.due_at, self.has_waited) = (self.due_at.max(due_at), true);
     }
 
+    /// The iteration was due from `time`, although the driver may have been in the run queue since.
+    #[inline]
+    pub fn record_notification(&mut self, time: Time) {
+        self.due_at = self.due_at.min(time);
+    }
+
     /// Returns whether the process is starved, if that has changed.
     #[inline]
     pub fn finish_iteration(&mut self, now: Time) -> Option<bool> {
@@ -89,6 +95,18 @@ impl CallTimer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn wait_in_the_run_queue_makes_an_iteration_slow() {
+        let mut detector = StarvationDetector::default();
+        for seconds in [3, 6, 9] {
+            let now = Time::ZERO + Duration::from_secs(seconds);
+            detector.record_wait(now);
+            detector.record_notification(now.saturating_sub(Duration::from_millis(2900)));
+            detector.finish_iteration(now);
+            assert_eq!(detector.is_starved, seconds > 3);
+        }
+    }
 
     #[test]
     fn repeated_pauses_are_no_starvation() {
