@@ -17,6 +17,8 @@ closed. Any other payload may take its memory back from the reserve. Withdrawn e
 let peers that fall silent in turns exceed the limit without a bound, and never freeing it lets dead peers stop every large call.
 
 **Cost.** A caller that falls silent during a detached call's transfer holds that memory until its lease ends. A silent peer's extra credit
-narrows the windows of other streams for as long.
+narrows the windows of other streams for as long. With 75 such callers of 16 MB, a model that tested the fix saw healthy calls of that size refused for
+a minute. That is kept, since those are `NotExecuted` and can be repeated, while freeing the memory loses detached calls.
 
-**Tests.** `rpc/tests/memory_waits.rs`. `complete_the_freed_arguments_of_a_suspect_caller_without_a_reserve` is expected to fail.
+**Tests.** `rpc/tests/memory_waits.rs`. `complete_the_freed_arguments_of_a_suspect_caller_without_a_reserve` and
+`serve_a_healthy_caller_beside_the_detached_call_of_a_silent_one` are expected to fail.

@@ -145,3 +145,17 @@ fn complete_the_freed_arguments_of_a_suspect_caller_in_the_reserve() {
 fn complete_the_freed_arguments_of_a_suspect_caller_without_a_reserve() {
     assert!(starts_awaited_call_after_silence(MAX_BYTES), "the call was refused");
 }
+
+/// A known issue (`journal/bug-paused-peer-of-full-node.md`).
+#[test]
+#[should_panic(expected = "the silent caller keeps the memory")]
+fn serve_a_healthy_caller_beside_the_detached_call_of_a_silent_one() {
+    let (mut network, reference, mut other_account) = create_network();
+    let healthy_reference = network.obtain_reference(CALLEE, HOST);
+    start_transfer(&mut network, reference, true);
+    network.isolated = Some(CALLER);
+    other_account.set(Category::IncomingCalls, MAX_BYTES / 8 * 7 - ARGUMENT_BYTES / 2 * 3);
+    network.endpoints[CALLEE].reference(healthy_reference).start_call(create_call(vec![0; ARGUMENT_BYTES])).unwrap();
+    network.run_for(Config::default().call_timeout);
+    assert!(!network.requests[HOST].is_empty(), "the silent caller keeps the memory");
+}
