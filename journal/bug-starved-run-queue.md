@@ -6,6 +6,10 @@
 - **Cause:** An iteration was due only from its timer's deadline, or else from its start. A driver that a call had woken, and that had then
   waited seconds for its turn, looked prompt, which ended the [starved state](bug-late-timeouts.md).
 - **Fix:** An iteration is also due from the first change that has notified the driver.
+- **Cost:** One task that blocks a current-thread runtime also counts as starvation, as a model that tested the fix found. With steps of
+  600 ms and a timeout of 1 s, 17 of 20 calls that were awaited after their timeout were `OutcomeUnknown`, although their replies were in
+  the socket. None was before. That outcome is true, and the default timeout would need steps of 15 s.
+- **Failed attempt:** Letting the wait only prolong a starvation. 1 of those 20 calls still failed, and so did 16 of 80 copies of the test.
 - **Not covered:** A wait after a wake-up by the socket. The simulated platform keeps the earlier rule, because its recorded seeds were not
   run with this one.
 - **Test:** That test, with 40 copies of each version side by side on two busy cores, twice: 6 of 80 failed before, and 0 of 80 now.
