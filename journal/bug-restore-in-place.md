@@ -7,10 +7,12 @@ Found by a model that tested the operator's tools. One of three shards was down 
 **Fix.** A replacement is repeated until each listed shard that had a copy has answered. Making any restored copy a miss was rejected: moving one of three shards would empty the cache.
 
 At first one attempt had to reach all of them, so a rolling restart failed every replacement, as a model that reviewed the fix found. Each shard now has retries of its own.
+It also found that an unmounted shard's error counted as an answer, and that an `Execute` without `skip_cache_lookup` waited 30 s, although it confirms no replacement.
 
 **Cost.** A replacement fails with `UNAVAILABLE` if such a shard goes down after the lookup and stays down for 30 s. It already did if the shard was down earlier.
 
-**Open.** A read-only or stalled disk keeps its old file, and must not stop replacements. The manual has the operator restore into empty directories, which is safe.
+**Open.** A read-only or stalled disk keeps its old file, and must not stop replacements. The manual has the operator restore all shards into empty directories, which is safe.
 
-**Tests.** `restore_in_place_is_a_miss_although_a_shard_was_down_during_the_replacement`.
+**Tests.** `restore_in_place_is_a_miss_although_a_shard_was_down_during_the_replacement`, `replacement_fails_while_the_directory_of_a_shard_with_a_copy_is_away`
+and `action_does_not_wait_for_a_shard_that_has_its_unusable_record`.
 `restore_in_place_is_a_miss_although_a_read_only_shard_has_kept_the_replaced_record` is expected to fail.

@@ -39,7 +39,7 @@ impl Client {
 
     /// Replaces the record of `key`. It fails unless every shard that can hold it answers.
     pub async fn write_record(&self, key: Digest, record: Bytes) -> Result<()> {
-        self.replace_record(&self.look_up_record(key).await?, record).await
+        self.replace_record(&self.look_up_record(key).await?, record, true).await
     }
 
     pub(crate) async fn look_up_record(&self, key: Digest) -> Result<RecordLookup> {
@@ -69,17 +69,19 @@ impl Client {
     }
 
     /// Stores `content` in place of what `lookup` found. A record from a later lookup takes precedence over it.
-    pub(crate) async fn replace_record(&self, lookup: &RecordLookup, content: Bytes) -> Result<()> {
+    ///
+    /// If `is_required`, a different record is confirmed only once each shard that had a copy has answered.
+    pub(crate) async fn replace_record(&self, lookup: &RecordLookup, content: Bytes, is_required: bool) -> Result<()> {
         let record = Record { version: lookup.next_version, content };
         let stale_ids = retry_operation(|| self.write_copies(lookup, &record)).await?;
+        self.cache_version(lookup.key, record.version);
         let discard_copy = |id| self.discard_copy(id, lookup.key, record.version);
         // A restore of the other shards would make a remaining copy of a different record the latest.
-        if lookup.content.as_ref() != Some(&record.content) {
+        if is_required && lookup.content.as_ref() != Some(&record.content) {
             try_join_all(stale_ids.into_iter().map(|id| retry_operation(move || discard_copy(id)))).await?;
         } else {
             join_all(stale_ids.into_iter().map(discard_copy)).await;
         }
-        self.cache_version(lookup.key, record.version);
         Ok(())
     }
 
@@ -153,7 +155,8 @@ impl Client {
         }
         let shard = get_member(&self.shards.members, id)?;
         match abandon_if_suspect(&shard, shard.discard_record(key, version)).await {
-            Err(BuildError::Io(_)) => Ok(()),
+            // A disk that stalls writes still answers a lookup, and one that is unmounted does not.
+            Err(BuildError::Io(_)) => abandon_if_suspect(&shard, shard.read_record(key)).await.map(drop),
             result => result,
         }
     }

@@ -74,7 +74,7 @@ async fn run_action(client: &Client, action_digest: Digest, skip_cache_lookup: b
         && !action.do_not_cache
         && (skip_cache_lookup || !has_resource_failure)
         && let Some(lookup) = lookup
-        && let Err(error) = client.replace_record(&lookup, encode_record()).await
+        && let Err(error) = client.replace_record(&lookup, encode_record(), skip_cache_lookup).await
     {
         if skip_cache_lookup {
             return Err(error);

@@ -387,3 +387,22 @@ async fn actions_skip_the_cache_while_a_shard_answers_with_errors() {
     let wait_for_hit = async { while !execute_action().await.cached_result {} };
     tokio::time::timeout(Duration::from_secs(60), wait_for_hit).await.unwrap();
 }
+
+#[tokio::test]
+async fn action_does_not_wait_for_a_shard_that_has_its_unusable_record() {
+    let fixture = Fixture::start_shards(2).await;
+    let (gateway, blocked) = (GatewayFixture { channel: start_gateway(&fixture).await, fixture }, BlockedJob::new());
+    let command = api::Command { arguments: blocked.job.arguments.clone(), ..create_shell_command("") };
+    let action = gateway.upload_action(command, Default::default()).await;
+    let api::Digest { hash, size_bytes } = action.clone().unwrap();
+    let key =
+        Digest { function: HashFunction::Sha256, hash: hex::FromHex::from_hex(hash).unwrap(), size: size_bytes as u64 };
+    gateway.fixture.client.write_record(key, "\0".into()).await.unwrap();
+    let operations = gateway.start_action(action, false).await;
+    blocked.wait_for_start().await;
+    fs::rename(gateway.locate_shard(), gateway.fixture.directory.path().join("moved")).unwrap();
+    blocked.unblock();
+    // A wait for that shard would take over 30 s.
+    let response = tokio::time::timeout(Duration::from_secs(29), read_response(operations)).await;
+    assert_eq!(get_code(response.unwrap()), Code::Ok);
+}

@@ -172,6 +172,14 @@ impl Interceptor for CallRefuser {
     }
 }
 
+async fn connect_with_interceptor(Fixture { cluster, .. }: &Fixture, interceptor: impl Interceptor) -> Client {
+    let [shards, schedulers] =
+        [&cluster.shards, &cluster.schedulers].map(|role| load_uris(&list_uri_files(role)).unwrap());
+    Client::connect(&Node::builder().interceptor(interceptor).start().await.unwrap(), &shards, &schedulers)
+        .await
+        .unwrap()
+}
+
 /// Writes a record to two shards, awaits `replace_record`, and copies the first files back into the existing ones.
 async fn restore_in_place(fixture: &Fixture, key: Digest, replace_record: impl Future<Output = ()>) {
     fixture.client.write_record(key, "old".into()).await.unwrap();
@@ -189,10 +197,7 @@ async fn restore_in_place(fixture: &Fixture, key: Digest, replace_record: impl F
 #[tokio::test]
 async fn restore_in_place_is_a_miss_although_a_shard_was_down_during_the_replacement() {
     let (fixture, key) = (&Fixture::start_shards(2).await, hash_text("key"));
-    let [shards, schedulers] =
-        [&fixture.cluster.shards, &fixture.cluster.schedulers].map(|role| load_uris(&list_uri_files(role)).unwrap());
-    let node = Node::builder().interceptor(CallRefuser::default()).start().await.unwrap();
-    let writer = Client::connect(&node, &shards, &schedulers).await.unwrap();
+    let writer = connect_with_interceptor(fixture, CallRefuser::default()).await;
     // The first attempt at a record confirms nothing until the shards have joined.
     let replace_record = async {
         upload_input(&writer, "input", "content").await;
@@ -212,4 +217,24 @@ async fn restore_in_place_is_a_miss_although_a_read_only_shard_has_kept_the_repl
         snapshot.restore_files();
     };
     restore_in_place(fixture, key, replace_record).await;
+}
+
+/// Moves this shard's directory away between a lookup and its write.
+struct DirectoryMover(PathBuf);
+
+impl Interceptor for DirectoryMover {
+    fn before_call(&self, info: &mut CallInfo) -> Result<(), String> {
+        if info.method() == "write_record" {
+            _ = fs::rename(&self.0, self.0.with_file_name("moved"));
+        }
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn replacement_fails_while_the_directory_of_a_shard_with_a_copy_is_away() {
+    let (fixture, key) = (&Fixture::start_shards(2).await, hash_text("key"));
+    fixture.client.write_record(key, "old".into()).await.unwrap();
+    let writer = connect_with_interceptor(fixture, DirectoryMover(fixture.directory.path().join("shard-0"))).await;
+    assert!(writer.write_record(key, "new".into()).await.is_err_and(|error| error.is_transient()));
 }
