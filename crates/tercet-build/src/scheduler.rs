@@ -131,8 +131,6 @@ impl LeastLoadScheduler {
         match &result {
             Err(BuildError::Interrupted { used_bytes, .. }) => {
                 constraints.required_bytes = constraints.required_bytes.max(*used_bytes);
-                // That has emptied the worker's disk, so it goes before those that had no space.
-                constraints.avoided_ids.sort_by_key(|id| constraints.refusing_ids.contains(id));
             }
             Err(BuildError::SpaceInUse | BuildError::InsufficientSpace(_)) => {
                 _ = constraints.refusing_ids.insert(worker_id)
@@ -150,6 +148,10 @@ impl Scheduler for LeastLoadScheduler {
         loop {
             attempt_count += 1;
             constraints.is_exclusive = interruption_count >= MAX_SHARED_INTERRUPTIONS;
+            if constraints.is_exclusive {
+                // To run alone on a worker without space, the job would wait for all of that worker's jobs.
+                constraints.avoided_ids.sort_by_key(|id| constraints.refusing_ids.contains(id));
+            }
             match self.assign_job(&context, job_id, &job, &mut constraints, &mut backoff).await {
                 // The second such result is probably the command's own.
                 Ok(result) if result.has_resource_failure && !result.has_timed_out && !has_resource_failure => {
@@ -158,7 +160,7 @@ impl Scheduler for LeastLoadScheduler {
                 Ok(result) => return Ok(Execution { result, attempt_count: Some(attempt_count) }),
                 Err(BuildError::Interrupted { .. }) if interruption_count + 1 < MAX_INTERRUPTIONS => {
                     tokio::time::sleep(INTERRUPTION_DELAY * 2_u32.pow(interruption_count)).await;
-                    (interruption_count, backoff) = (interruption_count + 1, Backoff::default())
+                    (interruption_count, backoff) = (interruption_count + 1, Backoff::default());
                 }
                 // This is queueing, not a failure, so it has no limit.
                 Err(BuildError::SpaceInUse) => {

@@ -67,6 +67,7 @@ fn list_uris(uris: &UrisByFile) -> Vec<Uri> {
 /// Returns false if a new file, which other nodes may have loaded, is unreadable or can be in an unmounted directory.
 fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<bool> {
     let (mut files, mut is_complete) = (BTreeSet::from_iter(expand_directories(paths)?), true);
+    forget_moved_files(&files, uris);
     // A directory that has disappeared is taken for a file. Its members stay.
     let directories = BTreeSet::from_iter(uris.keys().filter_map(|file| file.parent()).map(Path::to_owned));
     files.retain(|file| directories.contains(file) || file.is_symlink() || !matches!(file.try_exists(), Ok(false)));
@@ -88,7 +89,8 @@ fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<bool> {
                 let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
                 is_complete &= uris.contains_key(&file)
                     || match kind {
-                        Some(ErrorKind::NotFound) => directories.contains(&file) && is_obsolete_directory(&file, uris),
+                        // No other node joins through a node's own directory.
+                        Some(ErrorKind::NotFound) => uris.contains_key(&file.join(URI_FILE)),
                         // A copy leaves an empty file on a full disk, and zeros after a crash.
                         Some(ErrorKind::InvalidData) => {
                             !(file.is_file() && fs::read(&file).is_ok_and(|bytes| bytes.iter().all(|&byte| byte == 0)))
@@ -103,13 +105,10 @@ fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<bool> {
     Ok(is_complete)
 }
 
-/// Returns whether no node can join through the absent `directory`: it was one node's own, or its URIs have moved to other files.
-fn is_obsolete_directory(directory: &Path, uris: &UrisByFile) -> bool {
-    let (own_entries, other_entries): (Vec<_>, Vec<_>) =
-        uris.iter().partition(|(file, _)| file.parent() == Some(directory));
-    own_entries.iter().all(|(file, (uri, _))| {
-        file.ends_with(URI_FILE) || other_entries.iter().any(|(_, (other_uri, _))| other_uri == uri)
-    })
+/// Removes each file from `uris` that is not among `files`, if one that is has the same URI.
+fn forget_moved_files(files: &BTreeSet<PathBuf>, uris: &mut UrisByFile) {
+    let listed_uris = Vec::from_iter(files.iter().filter_map(|file| Some(uris.get(file)?.0.clone())));
+    uris.retain(|file, (uri, _)| files.contains(file) || !listed_uris.contains(uri));
 }
 
 fn warn_of_error(error: &anyhow::Error) {

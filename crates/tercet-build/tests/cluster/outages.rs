@@ -429,6 +429,26 @@ async fn client_confirms_writes_after_one_of_its_list_directories_is_removed() {
 }
 
 #[tokio::test]
+async fn node_leaves_when_the_copy_of_its_file_from_a_removed_directory_is_deleted() {
+    let (Fixture { cluster, directory, .. }, node) = (&Fixture::start().await, Node::builder().start().await.unwrap());
+    let (uri_directory, mut paths) = (directory.path().join("uris"), list_uri_files(&cluster.workers));
+    fs::create_dir(&uri_directory).and_then(|()| fs::copy(&paths[0], uri_directory.join("first.uri"))).unwrap();
+    let (shard_file, extra_file) = (&list_uri_files(&cluster.shards)[0], directory.path().join("extra.uri"));
+    fs::copy(shard_file, &extra_file).unwrap();
+    paths.extend([uri_directory.clone(), extra_file.clone()]);
+    let members = watch_members::<tercet::Reference>(&node, paths.clone()).unwrap();
+    fs::remove_dir_all(uri_directory).unwrap();
+    // Each of these shows a reading of the list, of which the second began after the removal.
+    for (path, member_count) in [(&extra_file, 2), (&paths[1], 1)] {
+        fs::remove_file(path).unwrap();
+        wait_until(|| members.list_ids().len() == member_count).await;
+    }
+    let first_id = members.list_ids()[0];
+    fs::copy(shard_file, extra_file).and_then(|_| fs::remove_file(&paths[0])).unwrap();
+    wait_until(|| members.get_handle(first_id).is_none()).await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "a slow list stops every write")]
 async fn client_confirms_a_write_although_each_reading_of_its_list_takes_over_two_seconds() {
     const PERIOD: Duration = Duration::from_secs(10);

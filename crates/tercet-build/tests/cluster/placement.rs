@@ -438,6 +438,8 @@ async fn shard_confirms_no_misplaced_file_during_the_lease_of_a_silent_subscribe
     let node = Node::builder().start().await.unwrap();
     let shard: ShardRef = node.connect(&uris[0]).await.unwrap();
     let texts = select_texts(&uris, "text", |rank| rank >= 3);
+    // The writer's own delay after its start would outlast the first lease.
+    upload_input(&writer, "input", "content").await;
     for (event, text) in ["silence", "release", "restart"].into_iter().zip(texts) {
         let subscription = shard.subscribe(uris.iter().map(Uri::node_id).collect()).await.unwrap();
         let start = Instant::now();

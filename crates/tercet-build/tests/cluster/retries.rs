@@ -191,8 +191,12 @@ async fn job_that_every_worker_has_refused_returns_to_the_busier_one() {
 struct FailingWorker(Mutex<Vec<BuildError>>);
 
 impl Worker for FailingWorker {
-    async fn run(&self, _: Assignment) -> Result<JobResult, BuildError> {
-        Err(self.0.lock().pop().unwrap_or(BuildError::OutputType("the job has run".into())))
+    async fn run(&self, assignment: Assignment) -> Result<JobResult, BuildError> {
+        Err(match self.0.lock().pop() {
+            // On a real worker, this job would wait for the end of all others.
+            Some(BuildError::SpaceInUse) if assignment.is_exclusive => BuildError::Cancelled,
+            error => error.unwrap_or(BuildError::OutputType("the job has run".into())),
+        })
     }
 }
 
@@ -214,10 +218,18 @@ async fn try_failing_workers(errors_by_worker: Vec<Vec<BuildError>>) -> bool {
 }
 
 #[tokio::test]
-async fn interrupted_job_returns_to_a_worker_that_has_lost_it() {
-    let interruptions = (0..5).map(|_| BuildError::Interrupted { cause: "the disk is full".into(), used_bytes: 0 });
-    let outage = BuildError::Unavailable("the worker has restarted".into());
-    assert!(try_failing_workers(vec![interruptions.collect(), vec![outage]]).await);
+async fn interrupted_job_returns_to_a_worker_that_has_lost_or_refused_it() {
+    for error in [BuildError::Unavailable("the worker has restarted".into()), BuildError::SpaceInUse] {
+        let interruptions = (0..5).map(|_| BuildError::Interrupted { cause: "the disk is full".into(), used_bytes: 0 });
+        assert!(try_failing_workers(vec![interruptions.collect(), vec![error]]).await);
+    }
+}
+
+#[tokio::test]
+async fn job_that_must_run_alone_avoids_a_worker_without_space() {
+    let interruptions = [0; 3].map(|_| BuildError::Interrupted { cause: "the disk is full".into(), used_bytes: 0 });
+    let errors = [BuildError::Io("the disk is still full".into())].into_iter().chain(interruptions);
+    assert!(try_failing_workers(vec![errors.collect(), Vec::from([0; 30].map(|_| BuildError::SpaceInUse))]).await);
 }
 
 #[tokio::test]
