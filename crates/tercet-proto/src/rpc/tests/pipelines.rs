@@ -120,6 +120,38 @@ fn resolve_no_promise_to_the_result_of_a_handler_that_was_cancelled_or_overdue()
 }
 
 #[test]
+fn confirm_no_gift_of_a_promise_with_the_result_of_a_handler_that_was_cancelled_or_overdue() {
+    type Trigger = fn(&mut Network, CallId);
+    let triggers: [(Trigger, bool); 4] = [
+        (|network, _| network.run_for(SECOND), true),
+        (|network, _| network.run_for(3 * SECOND), false),
+        // The handler returns before the host's timer has fired.
+        (|network, _| network.set_time(network.now + 2 * SECOND), false),
+        (
+            |network, id| {
+                network.endpoints[CALLER].call(id).cancel();
+                network.poll_endpoint(CALLER);
+            },
+            false,
+        ),
+    ];
+    for (index, (trigger, expected)) in triggers.into_iter().enumerate() {
+        let mut network = Network::new(&Config::default());
+        let (inbox, reference) = (network.obtain_reference(CALLER, CALLEE), network.obtain_reference(CALLER, HOST));
+        let (id, promise) = detach_pipeline(&mut network, reference, Some(2 * SECOND), 0);
+        network.start_call(inbox, create_gift_call(promise.into()));
+        let gift = network.take_request(CALLEE).unwrap().message.references[0];
+        network.endpoints[CALLEE].reference(gift).start_call(create_call(vec![0])).unwrap();
+        let creation = network.take_request(HOST).unwrap();
+        // The giver's release of the promise must not come first.
+        network.isolated = (index < 3).then_some(CALLER);
+        trigger(&mut network, id);
+        network.return_new_object(HOST, &creation);
+        assert_eq!(network.take_request(HOST).is_some(), expected, "index={index}");
+    }
+}
+
+#[test]
 fn break_a_retained_promise_once_its_call_ends_without_a_reference_or_is_cancelled() {
     let triggers: [fn(&mut Network, CallId, &Request); 4] = [
         |network, _, request| network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default())),

@@ -28,13 +28,9 @@ impl ActiveSession<'_> {
         let is_large = result.as_ref().is_ok_and(|reply| estimate_reply_bytes(reply, &offers) > LARGE_REPLY_BYTES);
         let (mut call, reply, rights) = exports.update(context, name.reference, |export, context| {
             let is_blocking = export.queue.blocking_call().is_some_and(|call| call.position == name.position);
-            let call = export.queue.finish(name.position)?;
-            // Its caller has no timer for the promise, and a handler can see its deadline before the export's timer fires.
-            if call.promise.is_some()
-                && call.has_handler_timeout()
-                && call.deadline().is_some_and(|time| time <= context.now())
-            {
-                context.send(&ImportFrame::Overdue { call: name, timeout: call.timeout, is_for_gift: false });
+            let mut call = export.queue.finish(name.position)?;
+            if call.promise.is_some() {
+                fail_early_pipeline(context, name, &mut call);
             }
             context.peer.incoming_latency.add_sample(context.now() - call.arrived_at);
             let result = match result {
@@ -62,6 +58,18 @@ impl ActiveSession<'_> {
             dispatcher.throttle.record_large_reply(context, exports, call.method);
         }
         exports.update(context, call.promise?, |promise, context| promise.discard(context))
+    }
+}
+
+/// A handler that was cancelled, or has seen its deadline before the export's timer, may return an incomplete object. That
+/// must not resolve the promise, whose gifts the caller cannot stop. The end of a session cancels calls that must still run.
+fn fail_early_pipeline(context: &mut Context, name: CallName, call: &mut IncomingCall) {
+    let is_overdue = call.deadline().is_some_and(|deadline| deadline <= context.now());
+    let is_cancelled = call.flags.contains(CallFlags::CANCELLED) && !context.peer.is_ended();
+    call.resolves_promise &= !is_overdue && !is_cancelled;
+    // Its caller has no timer for the promise.
+    if is_overdue && call.has_handler_timeout() {
+        context.send(&ImportFrame::Overdue { call: name, timeout: call.timeout, is_for_gift: false });
     }
 }
 
