@@ -20,5 +20,8 @@ let peers that fall silent in turns exceed the limit without a bound, and never 
 narrows the windows of other streams for as long. With 75 such callers of 16 MB, a model that tested the fix saw healthy calls of that size refused for
 a minute. That is kept, since those are `NotExecuted` and can be repeated, while freeing the memory loses detached calls.
 
-**Tests.** `rpc/tests/memory_waits.rs`. `complete_the_freed_arguments_of_a_suspect_caller_without_a_reserve` and
-`serve_a_healthy_caller_beside_the_detached_call_of_a_silent_one` are expected to fail.
+Payloads within extra credit are admitted unchecked. After a pause of 70 callers, that model measured 1,504 MB against a limit of 1,074 MB; before, all
+70 references broke. Beside 100 paused callers, an upload of 50 MB took 2.5 to 2.8 s instead of 0.35 s.
+
+**Tests.** `rpc/tests/memory_waits.rs`. `complete_the_freed_arguments_of_a_suspect_caller_without_a_reserve`,
+`keep_a_payload_within_the_limit_that_uses_withdrawn_credit` and `serve_a_healthy_caller_beside_the_detached_call_of_a_silent_one` are expected to fail.

@@ -159,3 +159,18 @@ fn serve_a_healthy_caller_beside_the_detached_call_of_a_silent_one() {
     network.run_for(Config::default().call_timeout);
     assert!(!network.requests[HOST].is_empty(), "the silent caller keeps the memory");
 }
+
+/// A known issue (`journal/bug-paused-peer-of-full-node.md`).
+#[test]
+#[should_panic(expected = "the host exceeds max_buffered_bytes")]
+fn keep_a_payload_within_the_limit_that_uses_withdrawn_credit() {
+    let (mut network, reference, mut other_account) = create_network();
+    network.start_call(reference, create_call(vec![0; ARGUMENT_BYTES]));
+    network.run_until(|network| !network.requests[HOST].is_empty());
+    network.answer_requests(HOST);
+    network.isolated = Some(CALLER);
+    network.run_for(6 * SECOND);
+    network.start_call(reference, create_call(vec![0; ARGUMENT_BYTES]));
+    starts_after_silence(&mut network, &mut other_account, MAX_BYTES - ARGUMENT_BYTES / 2);
+    assert!(get_host_usage(&network) <= MAX_BYTES, "the host exceeds max_buffered_bytes");
+}
