@@ -192,6 +192,16 @@ mod tests {
     }
 
     #[test]
+    fn retransmit_within_a_probe_interval_of_the_peers_data_during_a_backoff() {
+        let backoff_end = Time::ZERO + 7 * PROBE_INTERVAL;
+        let mut recovery = Recovery { timeout_count: 2, timeout_at: Some(backoff_end), ..Recovery::default() };
+        recovery.round_trip.add_sample(Duration::from_millis(1));
+        recovery.limit_backoff(Time::ZERO);
+        assert!(recovery.poll_timeout(Time::ZERO).is_none());
+        assert!(recovery.poll_timeout(Time::ZERO + PROBE_INTERVAL).is_some());
+    }
+
+    #[test]
     fn keep_the_window_until_the_second_timeout() {
         let mut recovery = Recovery::default();
         for expected in [(Retransmission::Tail, INITIAL_WINDOW_BYTES), (Retransmission::All, MIN_WINDOW_BYTES)] {

@@ -278,11 +278,17 @@ fn hand_off_at_once_after_a_suspend_has_stopped_the_hosts_clock() {
 
 #[test]
 fn correct_the_hosts_clock_after_a_suspend_that_caused_no_suspicion() {
+    check_clock_after_suspend(SECOND, 4 * SECOND, 5 * SECOND);
+    // The giver's estimate is still verified after so short a silence.
+    check_clock_after_suspend(Duration::ZERO, SECOND * 3 / 2, SECOND * 8 / 5);
+}
+
+fn check_clock_after_suspend(start_delay: Duration, clock_lag: Duration, silence: Duration) {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);
-    network.run_for(SECOND);
-    network.clock_lags[HOST] = 4 * SECOND;
-    network.run_for(5 * SECOND);
+    network.run_for(start_delay);
+    network.clock_lags[HOST] = clock_lag;
+    network.run_for(silence);
     // The host's first packet has no echo, and its frame needs no answer, since it names an unknown reference.
     let frame = crate::rpc::frame::ImportFrame::RequestAccept(crate::rpc::ids::ReferenceNumber(1000));
     network.endpoints[HOST].0.update_all_sessions(|session| _ = session.context.send(&frame));
