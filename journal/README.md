@@ -121,5 +121,5 @@ fix and test.
 | [shared-cores](shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
 | [baseline](baseline.md), [figures-of-version-2](figures-of-version-2.md), [cost-of-the-new-core](cost-of-the-new-core.md) | Figures of earlier versions on one machine. |
 | [cost-of-version-4](cost-of-version-4.md) | On one machine, the job p99 fell by 17% at peak and 43% for wide jobs. |
-| [cost-of-the-fixes](cost-of-the-fixes.md) | On one machine, release 0.3.0 is as fast as 0.2.0 at peak and in a stampede. |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | On one machine, release 0.3.0 takes about 7% more CPU time than 0.2.0, within the noise of single runs. |
 | [fleet](fleet.md), [fleet-of-version-3](fleet-of-version-3.md), [fleet-of-version-4](fleet-of-version-4.md) | A fleet shows extra round trips and full links, which loopback hides. |
