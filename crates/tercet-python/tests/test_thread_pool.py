@@ -437,6 +437,22 @@ def test_call_waits_once_for_the_finalizers_of_many_objects(monkeypatch: pytest.
     assert sum(map(bool, timeouts)) <= 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another thread drops the objects of a closed event loop")
+def test_objects_of_a_closed_loop_are_dropped_in_its_thread() -> None:
+    threads, references = [], []
+
+    class Session(Worker):
+        def __del__(self) -> None:
+            threads.append(threading.current_thread())
+
+    async def host_session(node: tercet.Node) -> None:
+        references.append(node.host(Session()))
+
+    with tercet.Node() as node:
+        asyncio.run(host_session(node))
+    assert threads == [threading.current_thread()]
+
+
 @pytest.mark.parametrize("loop_state", ["none", "running", "stopping"])
 def test_shutdown_waits_for_the_finalizers_of_its_objects(loop_state: str) -> None:
     finalized_indexes, references = [], []
