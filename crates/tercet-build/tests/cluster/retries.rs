@@ -233,6 +233,18 @@ async fn job_that_must_run_alone_avoids_a_worker_without_space() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the job has stayed at the full worker")]
+async fn job_that_must_run_alone_leaves_a_worker_that_stays_full() {
+    let interruptions = [0; 3].map(|_| BuildError::Interrupted { cause: "the disk is full".into(), used_bytes: 0 });
+    let errors = [0; 100].map(|_| BuildError::Io("the disk is still full".into())).into_iter().chain(interruptions);
+    let refusals = [0; 3].map(|_| BuildError::InsufficientSpace("another program uses the disk".into()));
+    assert!(
+        try_failing_workers(vec![errors.collect(), refusals.into()]).await,
+        "the job has stayed at the full worker"
+    );
+}
+
+#[tokio::test]
 #[should_panic(expected = "the small workers have used up the retries")]
 async fn job_waits_for_one_large_worker_among_many_small_ones() {
     let list_refusals = |_| Vec::from_iter((0..100).map(|_| BuildError::InsufficientSpace("the disk is small".into())));
