@@ -152,6 +152,30 @@ fn confirm_no_gift_of_a_promise_with_the_result_of_a_handler_that_was_cancelled_
 }
 
 #[test]
+fn report_no_result_of_an_overdue_handler_whose_pipeline_fails() {
+    for timeout in [None, Some(2 * SECOND)] {
+        let mut network = Network::new(&Config { call_timeout: 2 * SECOND, ..Config::default() });
+        let reference = network.obtain_reference(CALLER, HOST);
+        let call = OutgoingCall { timeout, returns_reference: true, ..OutgoingCall::default() };
+        let (id, promise) = network.endpoints[CALLER].reference(reference).start_call(call).unwrap();
+        let write = network.start_call(promise.unwrap(), create_call(vec![0]));
+        network.endpoints[CALLER].call(write).detach();
+        let creation = network.take_request(HOST).unwrap();
+        // The handler returns at its deadline, and the reply precedes the timers of both nodes.
+        network.set_time(network.now + 2 * SECOND);
+        network.return_new_object(HOST, &creation);
+        let mut datagram = Vec::new();
+        while network.endpoints[HOST].poll_event().is_some() {}
+        while network.endpoints[HOST].poll_datagram(&mut datagram, 1).is_some() {
+            network.endpoints[CALLER].handle_datagram(create_address(HOST), &mut std::mem::take(&mut datagram));
+        }
+        network.poll_endpoint(CALLER);
+        let outcome = network.find_outcome(id);
+        assert!(matches!(outcome, Some(Err(CallError::OutcomeUnknown(UnknownReason::Timeout { .. })))), "{outcome:?}");
+    }
+}
+
+#[test]
 fn break_a_retained_promise_once_its_call_ends_without_a_reference_or_is_cancelled() {
     let triggers: [fn(&mut Network, CallId, &Request); 4] = [
         |network, _, request| network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default())),

@@ -67,8 +67,8 @@ fn fail_early_pipeline(context: &mut Context, name: CallName, call: &mut Incomin
     let is_overdue = call.deadline().is_some_and(|deadline| deadline <= context.now());
     let is_cancelled = call.flags.contains(CallFlags::CANCELLED) && !context.peer.is_ended();
     call.resolves_promise &= !is_overdue && !is_cancelled;
-    // Its caller has no timer for the promise.
-    if is_overdue && call.has_handler_timeout() {
+    // The reply can precede the caller's timer, and must not succeed without the pipeline.
+    if is_overdue {
         context.send(&ImportFrame::Overdue { call: name, timeout: call.timeout, is_for_gift: false });
     }
 }
