@@ -57,6 +57,13 @@ fn skip_no_call_before_its_deadline_at_a_paused_host() {
     tercet_sim::run_seed(7_061_126).unwrap();
 }
 
+/// A known issue (`journal/bug-few-connections.md`).
+#[test]
+#[should_panic(expected = "HandoffTimeout")]
+fn mask_blocked_datagrams_at_a_node_with_fewer_connections_than_sessions() {
+    tercet_sim::run_seed(10_061_814).unwrap();
+}
+
 /// This package is optimized in every profile. See `journal/bug-miscompiled-deadline.md`.
 #[test]
 fn absent_deadline_stays_absent_in_optimized_code() {

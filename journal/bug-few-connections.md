@@ -1,0 +1,14 @@
+# A handoff timed out at a node without UDP that had fewer connections than sessions
+
+**Found by** the protocol simulator.
+
+**Symptom.** Seed 10061814 fails with `HandoffTimeout`, in a profile whose faults must all be masked.
+
+**Cause.** Datagrams between two nodes are blocked for 14 s. One has `max_connections = 2`, and the other has eight
+partitions. Their sessions keep closing each other's connections, so one call takes 11.7 s. A third node has received a
+pipelined reference that depends on that call, and its handoff ends after 10 s. No call is lost or misreported.
+
+**Fix.** None. The default limit is 16,384, and a change to the eviction of connections could no longer be tested on
+real processes.
+
+**Tests.** `mask_blocked_datagrams_at_a_node_with_fewer_connections_than_sessions` is expected to fail.
