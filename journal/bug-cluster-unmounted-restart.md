@@ -10,7 +10,8 @@ has other listed files. Otherwise its node stays. `cluster` applies the same tes
 
 Fixing the members at the start of `cluster` was rejected: a shard whose files are deleted could no longer start again as a new one.
 
-A model that reviewed the fix found three gaps. A dangling link in a list now counts as unreadable, not as deleted. A node whose disk is unmounted during its start ends before it writes its URI.
+A model that reviewed the fix found three gaps. A dangling link in a list now counts as unreadable, not as deleted, unless it is new and hidden, like an editor's lock file
+(`client_confirms_writes_while_its_list_has_the_lock_file_of_an_editor`). A node whose disk is unmounted during its start ends before it writes its URI.
 An unmounted directory that has only a node's own `node.uri` no longer stops writes to other shards.
 
 **Open.** If a node's directory is a link to another disk, deleting it looks like an unmount. Resolving the link instead would take the unmount of the link's own disk for a deletion.

@@ -70,7 +70,10 @@ fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<bool> {
     forget_moved_files(&files, uris);
     // A directory that has disappeared is taken for a file. Its members stay.
     let directories = BTreeSet::from_iter(uris.keys().filter_map(|file| file.parent()).map(Path::to_owned));
-    files.retain(|file| directories.contains(file) || file.is_symlink() || !matches!(file.try_exists(), Ok(false)));
+    // The target of a dangling link can be unmounted. A hidden one that never held a URI is an editor's lock file.
+    let is_hidden = |file: &Path| file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
+    let is_member_link = |file: &Path| file.is_symlink() && (uris.contains_key(file) || !is_hidden(file));
+    files.retain(|file| directories.contains(file) || is_member_link(file) || !matches!(file.try_exists(), Ok(false)));
     // A listed directory that has other files is mounted, if perhaps anew.
     let used_directories = BTreeSet::from_iter(files.iter().filter_map(|file| file.parent()).map(Path::to_owned));
     for (file, (_, mount)) in &*uris {

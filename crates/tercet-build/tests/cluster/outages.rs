@@ -429,6 +429,15 @@ async fn client_confirms_writes_after_one_of_its_list_directories_is_removed() {
 }
 
 #[tokio::test]
+async fn client_confirms_writes_while_its_list_has_the_lock_file_of_an_editor() {
+    let fixture = &Fixture::start().await;
+    let (client, uri_directory) = watch_first_shard(fixture).await;
+    std::os::unix::fs::symlink("user@host.1234", uri_directory.join(".#first.uri")).unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    upload_input(&client, "input", "content").await;
+}
+
+#[tokio::test]
 async fn node_leaves_when_the_copy_of_its_file_from_a_removed_directory_is_deleted() {
     let (Fixture { cluster, directory, .. }, node) = (&Fixture::start().await, Node::builder().start().await.unwrap());
     let (uri_directory, mut paths) = (directory.path().join("uris"), list_uri_files(&cluster.workers));

@@ -13,6 +13,7 @@ use rustix::{
     fs::{CWD, RenameFlags, renameat_with},
     process::Resource,
 };
+use serde::{Deserialize, Serialize};
 use tercet::{ByteStream, Context, Node, ReplicaSet, Uri};
 use tercet_build::{
     Blob, BuildError, Digest, Job, JobId, JobResult,
@@ -324,6 +325,42 @@ async fn command_that_hides_a_refused_fork_reports_a_lack_of_resources() {
 const SMALL_DISK_SCRIPT: &str = r#"exec unshare --map-root-user --mount sh -ec '
     mkdir -p "$3/tercet-jobs"; mount -t tmpfs -o size=100m tmpfs "$3/tercet-jobs"; exec "$@"' sh "$@""#;
 
+/// An [`Assignment`] of a job without files, whose references the worker does not need.
+#[derive(Serialize, Deserialize)]
+struct DirectAssignment {
+    job: Job,
+    inputs: Vec<()>,
+    output: DirectGift,
+    giver: OutputShardRef,
+    required_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct DirectGift {
+    id: Option<()>,
+    reference: OutputShardRef,
+}
+
+/// [`Worker`], for a caller that is no scheduler.
+#[tercet::interface(concurrent)]
+trait DirectWorker {
+    async fn run(&self, assignment: DirectAssignment) -> Result<JobResult, BuildError>;
+}
+
+/// Returns the first worker's answer to one assignment of `job`.
+async fn assign_job_once(cluster: &Cluster, job: Job, required_bytes: u64) -> Result<JobResult, BuildError> {
+    let (node, timeout) = (Node::bind("127.0.0.1:0").await.unwrap(), job.timeout);
+    let worker: DirectWorkerRef =
+        node.connect(&load_uris(&list_uri_files(&cluster.workers)).unwrap()[0]).await.unwrap();
+    let [reference, giver] = [0; 2].map(|_| OutputShardRef::new(&node, FullShard::default()));
+    let output = DirectGift { id: None, reference };
+    worker
+        .run(DirectAssignment { job, inputs: Vec::new(), output, giver, required_bytes })
+        .timeout(timeout)
+        .await
+        .unwrap()
+}
+
 #[tokio::test]
 async fn job_keeps_its_slot_until_a_finished_neighbor_has_freed_its_space() {
     if !has_user_namespaces() {
@@ -344,13 +381,11 @@ async fn job_keeps_its_slot_until_a_finished_neighbor_has_freed_its_space() {
         // The neighbors end, and keep their files while the shard refuses their outputs.
         swap_directories();
         neighbor.unblock();
-        let restore_shard = tokio::time::sleep(std::time::Duration::from_secs(10)).map(|()| swap_directories());
-        tokio::join!(execute_after_interruption(cluster, &job, 45 << 20), restore_shard)
+        let restore_shard = tokio::time::sleep(std::time::Duration::from_secs(6)).map(|()| swap_directories());
+        tokio::join!(assign_job_once(cluster, job, 45 << 20), restore_shard)
     };
-    let ((), (execution, ())) = tokio::join!(execute_on_each_worker(cluster, &neighbor.job), run_job);
-    // Without the wait there is an attempt each second. A node that is briefly suspect can add some to the two.
-    let attempt_count = execution.unwrap().attempt_count.unwrap();
-    assert!(attempt_count <= 5, "{attempt_count}");
+    let ((), (result, ())) = tokio::join!(execute_on_each_worker(cluster, &neighbor.job), run_job);
+    assert_eq!(result.unwrap().exit_code, 0);
 }
 
 #[tokio::test]
