@@ -13,6 +13,7 @@
 - **Remains:** On the program's runtime, the node does not abort an interrupted handler, so its object lives until that runtime is
   dropped. `ShutdownReport` counts such calls. On the node's own thread, the tasks that handlers have spawned are dropped just after
   `shutdown` returns, with any state that they share. Tokio has no hook between that drop and its wait for blocking jobs.
+  `shutdown_of_a_node_on_its_own_thread_drops_the_tasks_that_handlers_have_spawned` is expected to fail.
 - **Test:** `tests/api/scheduling.rs`: `shutdown_waits_for_a_running_destructor_until_its_timeout`,
   `shutdown_of_a_node_on_its_own_thread_drops_the_objects_of_interrupted_handlers`, `shutdown_ends_in_a_task_on_the_nodes_own_thread`,
   `object_of_an_interrupted_handler_can_use_the_blocking_pool_in_its_destructor`.

@@ -9,6 +9,7 @@
 - **Cost:** One task that blocks a current-thread runtime also counts as starvation, as a model that tested the fix found. With steps of
   600 ms and a timeout of 1 s, 17 of 20 calls that were awaited after their timeout were `OutcomeUnknown`, although their replies were in
   the socket. None was before. That outcome is true, and the default timeout would need steps of 15 s.
+  `tests/api/scheduling.rs`: `computing_caller_gets_the_reply_that_arrived_before_its_timeout` is expected to fail.
 - **Failed attempt:** Letting the wait only prolong a starvation. 1 of those 20 calls still failed, and so did 16 of 80 copies of the test.
 - **Not covered:** A wait after a wake-up by the socket. The simulated platform keeps the earlier rule, because its recorded seeds were not
   run with this one.

@@ -7,8 +7,11 @@
   was suspect, the host discarded that result. The session then had room, the next call started, and its result was discarded in turn.
 - **Fix:** A suspect caller's result is discarded only if the others reach the share without it. The session stays full, and its
   queued calls wait for the caller.
-- **Cost:** A suspect caller keeps up to one more result, as a healthy one does, unless the host is short of memory.
+- **Cost:** A suspect caller keeps up to one more result, as a healthy one does, unless the host is short of memory. A killed caller's
+  session stays full too, as a model that tested the fix found. Its queued calls expire and wait for a `Decide`, and the session's end
+  discards those behind them. A detached call behind 100 reads of 2 MB never ran, where it had run after 0.7 s.
+  `start_the_detached_call_of_a_killed_caller_behind_large_results` is expected to fail.
 - **Test:** `rpc/tests/throttle.rs`: `keep_the_queued_calls_of_a_suspect_caller_until_it_has_read_its_results`.
 - **Open:** A host that is short of memory discards results below the share, and the same cycle follows. Stopping the calls there
-  would keep their arguments in the memory that the host needs, and delay a dead caller's detached calls until its lease ends. That
+  would keep their arguments in the memory that the host needs, and extend that cost to smaller results. That
   was not built. `keep_the_queued_calls_of_a_suspect_caller_when_memory_is_short` is expected to fail.

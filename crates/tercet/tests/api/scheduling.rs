@@ -6,9 +6,10 @@ use std::sync::{Arc, Condvar, Mutex, mpsc};
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::FutureExt;
 use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Deserializer};
-use tercet::{Config, Context, Node, Paths, Remote};
+use tercet::{CallError, Config, Context, Node, Paths, Remote, UnknownReason};
 use tokio::task::block_in_place;
 
 use crate::support::*;
@@ -296,6 +297,37 @@ async fn object_of_an_interrupted_handler_can_use_the_blocking_pool_in_its_destr
 }
 
 #[tercet::interface]
+trait Spawner {
+    /// Spawns a task that never ends, and moves the object's state into it.
+    async fn spawn_task(&self);
+}
+
+impl Spawner for Mutex<Option<ThreadBlocker>> {
+    async fn spawn_task(&self) {
+        let state = self.lock().unwrap().take();
+        tokio::spawn(async move {
+            let _state = state;
+            std::future::pending::<()>().await
+        });
+    }
+}
+
+/// A known bug (`journal/bug-objects-at-shutdown.md`).
+#[tokio::test]
+#[should_panic(expected = "the shutdown has ended before the drop of a spawned task")]
+async fn shutdown_of_a_node_on_its_own_thread_drops_the_tasks_that_handlers_have_spawned() {
+    let (host, (release, receiver)) = (create_builder().start_on_thread().await.unwrap(), mpsc::channel());
+    let state = ThreadBlocker { block_count: Arc::default(), release: receiver.into() };
+    SpawnerRef::new(&host, Mutex::new(Some(state))).spawn_task().await.unwrap();
+    let mut shutdown = std::pin::pin!(host.shutdown_within(Duration::MAX));
+    // The timeout of `assert_shutdown_waits` is too short here: a slow shutdown would hide the bug.
+    let early_result = tokio::time::timeout(Duration::from_secs(30), &mut shutdown).await;
+    assert!(early_result.is_err(), "the shutdown has ended before the drop of a spawned task");
+    drop(release);
+    shutdown.await;
+}
+
+#[tercet::interface]
 trait Stopper {
     async fn stop_node(&self, context: Context);
 }
@@ -420,4 +452,33 @@ fn polling_driver_lets_a_paused_clock_advance() {
         })
     });
     assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(()));
+}
+
+/// A known bug (`journal/bug-starved-run-queue.md`). Uses real sockets, because a simulated platform does not have it.
+#[tokio::test]
+#[should_panic(expected = "the call timed out although its reply had arrived")]
+async fn computing_caller_gets_the_reply_that_arrived_before_its_timeout() {
+    const STEP_DURATION: Duration = Duration::from_millis(300);
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    let (_client, host) = start_pair().await;
+    tokio::time::pause();
+    // To the nodes, `advance` is a computation without an `await`, followed by one yield.
+    let run_step = async || {
+        host.service.read_log().detach().unwrap();
+        tokio::time::advance(STEP_DURATION).await;
+    };
+    for _ in 0..3 {
+        run_step().await;
+    }
+    let (call, deadline) = (host.service.with_timeout(TIMEOUT).append(1), tokio::time::Instant::now() + TIMEOUT);
+    while host.server.log.lock().unwrap().is_empty() {
+        run_step().await;
+        assert!(tokio::time::Instant::now() < deadline, "the host has not run `append`");
+    }
+    // The last computation does not yield, so the reply stays in the caller's socket.
+    tokio::time::advance(TIMEOUT).now_or_never();
+    let result = call.await;
+    let is_timeout = matches!(result, Err(CallError::OutcomeUnknown(UnknownReason::Timeout { .. })));
+    assert!(!is_timeout, "the call timed out although its reply had arrived");
+    assert_eq!(result.unwrap(), 1);
 }

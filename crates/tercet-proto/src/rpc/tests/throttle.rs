@@ -219,3 +219,36 @@ fn keep_the_queued_calls_of_a_suspect_caller_when_memory_is_short() {
     let result_count = count_results_after_partition(3 * MIB / 4, 100 * KIB);
     assert!(result_count >= 17, "the host ran the queued calls and discarded their results");
 }
+
+/// Returns whether a detached call behind 20 awaited ones starts, if the caller is killed after all have arrived.
+fn is_detached_call_started_after_kill(result_bytes: usize) -> bool {
+    let mut network = create_network(Config { max_buffered_bytes_per_peer: MIB / 4, ..Config::default() });
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.start_calls(reference, 20, 0);
+    let detached = network.start_call(reference, create_call(vec![1]));
+    network.endpoints[CALLER].call(detached).detach();
+    network.run_for(SECOND / 10);
+    network.rejected = Some(CALLER);
+    let mut is_started = false;
+    for _ in 0..3000 {
+        for request in std::mem::take(&mut network.requests[HOST]) {
+            is_started |= request.message.payload == [1];
+            let result = OutgoingMessage { payload: vec![0; result_bytes], ..OutgoingMessage::default() };
+            network.endpoints[HOST].request(request.id).finish(Ok(result));
+        }
+        network.run_for(SECOND / 10);
+    }
+    assert_eq!(network.endpoints[HOST].session_count(), 0);
+    is_started
+}
+
+/// A known bug (`journal/bug-suspect-callers-queue.md`).
+#[test]
+#[should_panic(expected = "the host discarded the detached call behind large results")]
+fn start_the_detached_call_of_a_killed_caller_behind_large_results() {
+    assert!(is_detached_call_started_after_kill(KIB));
+    assert!(
+        is_detached_call_started_after_kill(100 * KIB),
+        "the host discarded the detached call behind large results"
+    );
+}
