@@ -11,7 +11,6 @@
   the socket. None was before. That outcome is true, and the default timeout would need steps of 15 s.
   `tests/api/scheduling.rs`: `computing_caller_gets_the_reply_that_arrived_before_its_timeout` is expected to fail.
 - **Failed attempt:** Letting the wait only prolong a starvation. 1 of those 20 calls still failed, and so did 16 of 80 copies of the test.
-- **Not covered:** A wait after a wake-up by the socket. The simulated platform keeps the earlier rule, because its recorded seeds were not
-  run with this one.
+- **Not covered:** A wait after a wake-up by the socket.
 - **Test:** That test, with 40 copies of each version side by side on two busy cores, twice: 6 of 80 failed before, and 0 of 80 now.
   `src/driver/starvation.rs`: `wait_in_the_run_queue_makes_an_iteration_slow`.

@@ -259,8 +259,7 @@ impl Driver {
         let has_woken_partition = self.shared.mailbox.send_messages(&mut state.endpoint);
         let is_draining = matches!(state.endpoint.phase(), Phase::Draining | Phase::ShuttingDown);
         let is_closed = state.is_stopped || state.endpoint.is_closed();
-        // The simulator's recorded seeds depend on its earlier timing (`journal/bug-starved-run-queue.md`).
-        if let Some(time) = state.notified_at.take().filter(|_| !shared.runtime.is_simulated) {
+        if let Some(time) = state.notified_at.take() {
             self.starvation.record_notification(time);
         }
         let starvation_change = self.starvation.finish_iteration(now);

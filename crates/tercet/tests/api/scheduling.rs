@@ -454,7 +454,7 @@ fn polling_driver_lets_a_paused_clock_advance() {
     assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(()));
 }
 
-/// A known bug (`journal/bug-starved-run-queue.md`). Uses real sockets, because a simulated platform does not have it.
+/// A known bug (`journal/bug-starved-run-queue.md`).
 #[tokio::test]
 #[should_panic(expected = "the call timed out although its reply had arrived")]
 async fn computing_caller_gets_the_reply_that_arrived_before_its_timeout() {
