@@ -9,7 +9,6 @@ recipient of its gift was healthy, and read 19 of 50 entries.
 
 **Fix.** The result of a handler that was cancelled or has passed its deadline resolves no promise at the host.
 
-**Limit.** The end of a session also cancels its calls, but their pipelines still run until the deadline, since they can hold detached calls
-that the host has acknowledged.
+**Limit.** The rule spares calls that the end of a session has cancelled, but [their pipelines fail anyway](bug-pipeline-of-ended-session.md).
 
 **Test.** `confirm_no_gift_of_a_promise_with_the_result_of_a_handler_that_was_cancelled_or_overdue`

@@ -11,3 +11,5 @@ is lazy.
 **Fix.** Not tried. It needs that flag in the descriptor, and a timer that starts at the first use or at the resolution.
 
 **Tests.** `keep_the_unused_lazy_gift_of_a_promise_that_outlasts_the_handoff_timeout` is expected to fail.
+
+A model that tested the latest fixes showed the same bound for an eager gift: with a call of 15 s, its recipient's reference breaks after 10 s.

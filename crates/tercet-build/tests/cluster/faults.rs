@@ -1,9 +1,11 @@
 use std::time::Duration;
 
 use rustix::process::Signal;
+use tercet::{AdministrationRef, Node};
 use tercet_build::{
     Client,
-    cluster::{Cluster, Process},
+    cluster::{Cluster, Process, list_uri_files},
+    role::load_uris,
     scheduler::Execution,
 };
 
@@ -19,6 +21,22 @@ async fn run_with_fault(client: &Client, inject_fault: impl AsyncFnOnce(&str)) -
     let Execution { result, attempt_count } = execution.unwrap();
     assert_eq!(client.download_bytes(result.stdout.digest).await.unwrap(), "done");
     (attempt_count, blocked.list_starts().len())
+}
+
+/// A command can start before its worker has redeemed the gift of its output, which until then needs the scheduler.
+async fn wait_for_output_gift(cluster: &Cluster) {
+    let shard_uri_file = list_uri_files(&cluster.shards)[0].with_file_name("administration.uri");
+    let worker_uris = load_uris(&list_uri_files(&cluster.workers)).unwrap();
+    let node = Node::builder().start().await.unwrap();
+    let shard: AdministrationRef = node.connect(&load_uris(&[shard_uri_file]).unwrap()[0]).await.unwrap();
+    let is_worker = |id| worker_uris.iter().any(|uri| uri.node_id() == id);
+    let poll_peers = async {
+        while !shard.peers().await.unwrap().iter().any(|peer| is_worker(peer.node_id) && peer.held_reference_count > 0)
+        {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), poll_peers).await.expect("a worker holds a reference within 60 s");
 }
 
 #[tokio::test]
@@ -40,8 +58,11 @@ async fn job_of_a_killed_worker_is_reassigned() {
 #[tokio::test]
 async fn job_outlives_its_scheduler() {
     let Fixture { client, cluster, .. } = &Fixture::start().await;
-    let counts = run_with_fault(client, async |_| cluster.schedulers[0].send_signal(Signal::KILL).unwrap()).await;
-    assert_eq!(counts, (None, 1));
+    let kill_scheduler = async |_: &str| {
+        wait_for_output_gift(cluster).await;
+        cluster.schedulers[0].send_signal(Signal::KILL).unwrap();
+    };
+    assert_eq!(run_with_fault(client, kill_scheduler).await, (None, 1));
 }
 
 #[tokio::test]
@@ -134,6 +155,7 @@ async fn job_without_a_scheduler_outlives_a_pause_of_its_worker() {
     let Fixture { client, cluster, .. } = &Fixture::start().await;
     let inject_faults = async |directory: &str| {
         let (worker, shard) = (&cluster.workers[usize::from(directory.contains("worker-1"))], &cluster.shards[0]);
+        wait_for_output_gift(cluster).await;
         // The shard's pause keeps the worker from learning of the waiting client before its own.
         for (process, signal, delay_s) in [
             (shard, Signal::STOP, 0),

@@ -164,14 +164,49 @@ fn report_no_result_of_an_overdue_handler_whose_pipeline_fails() {
         // The handler returns at its deadline, and the reply precedes the timers of both nodes.
         network.set_time(network.now + 2 * SECOND);
         network.return_new_object(HOST, &creation);
-        let mut datagram = Vec::new();
-        while network.endpoints[HOST].poll_event().is_some() {}
-        while network.endpoints[HOST].poll_datagram(&mut datagram, 1).is_some() {
-            network.endpoints[CALLER].handle_datagram(create_address(HOST), &mut std::mem::take(&mut datagram));
-        }
-        network.poll_endpoint(CALLER);
-        let outcome = network.find_outcome(id);
-        assert!(matches!(outcome, Some(Err(CallError::OutcomeUnknown(UnknownReason::Timeout { .. })))), "{outcome:?}");
+        assert_timeout_before_timers(&mut network, id);
+    }
+}
+
+/// Delivers the host's reply before either node has handled its timers.
+fn assert_timeout_before_timers(network: &mut Network, id: CallId) {
+    let mut datagram = Vec::new();
+    while network.endpoints[HOST].poll_event().is_some() {}
+    while network.endpoints[HOST].poll_datagram(&mut datagram, 1).is_some() {
+        network.endpoints[CALLER].handle_datagram(create_address(HOST), &mut std::mem::take(&mut datagram));
+    }
+    network.poll_endpoint(CALLER);
+    let outcome = network.find_outcome(id);
+    let is_timeout = matches!(outcome, Some(Err(CallError::OutcomeUnknown(UnknownReason::Timeout { .. }))));
+    assert!(is_timeout, "the outcome is {outcome:?}");
+}
+
+/// A known issue (`journal/bug-partial-result-at-deadline.md`).
+#[test]
+#[should_panic(expected = "the outcome is Some(Ok(()))")]
+fn report_no_result_of_a_handler_that_returns_at_its_deadline() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let id = network.start_call(reference, OutgoingCall { timeout: Some(SECOND), ..OutgoingCall::default() });
+    let request = network.take_request(HOST).unwrap();
+    network.set_time(network.now + SECOND);
+    network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+    assert_timeout_before_timers(&mut network, id);
+}
+
+/// A known issue (`journal/bug-pipeline-of-ended-session.md`).
+#[test]
+#[should_panic(expected = "is_session_ended=true")]
+fn run_the_detached_pipeline_of_a_caller_whose_session_has_ended() {
+    for is_session_ended in [false, true] {
+        let mut network = Network::new(&Config { lease_duration: 4 * SECOND, ..Config::default() });
+        let reference = network.obtain_reference(CALLER, HOST);
+        detach_pipeline(&mut network, reference, None, 3);
+        let creation = network.take_request(HOST).unwrap();
+        network.isolated = is_session_ended.then_some(CALLER);
+        network.run_for(10 * SECOND);
+        network.return_new_object(HOST, &creation);
+        assert_eq!(list_payloads(&mut network, HOST), [0, 1, 2], "is_session_ended={is_session_ended}");
     }
 }
 

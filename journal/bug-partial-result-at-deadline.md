@@ -1,0 +1,14 @@
+# A handler that stops at its deadline can return its partial result as `Ok`
+
+**Found by** a model that tested the latest fixes.
+
+**Symptom.** A handler slept until `Context::deadline` and returned what it had. With a timeout of 20 ms on loopback,
+over half of the calls returned `Ok`.
+
+**Cause.** The reply precedes the timers of both nodes. A host checks the deadline at the reply only for a call that
+returns a reference.
+
+**Fix.** Not attempted. That check could cover every call, but the bug was found too late to test a change to every
+reply. A handler that stops at `Context::cancelled` is not affected.
+
+**Tests.** `report_no_result_of_a_handler_that_returns_at_its_deadline` is expected to fail.
