@@ -31,7 +31,12 @@ async fn wait_for_output_gift(cluster: &Cluster) {
     let shard: AdministrationRef = node.connect(&load_uris(&[shard_uri_file]).unwrap()[0]).await.unwrap();
     let is_worker = |id| worker_uris.iter().any(|uri| uri.node_id() == id);
     let poll_peers = async {
-        while !shard.peers().await.unwrap().iter().any(|peer| is_worker(peer.node_id) && peer.held_reference_count > 0)
+        while !shard
+            .peers()
+            .await
+            .unwrap()
+            .iter()
+            .any(|peer| is_worker(peer.node_id) && peer.hosted_reference_count > 0)
         {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
