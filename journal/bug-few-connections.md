@@ -12,3 +12,6 @@ pipelined reference that depends on that call, and its handoff ends after 10 s. 
 real processes.
 
 **Tests.** `mask_blocked_datagrams_at_a_node_with_fewer_connections_than_sessions` is expected to fail.
+
+Seeds 11143961 and 11224203 fail with the same error, also with blocked datagrams and a node of one or two connections. They were not
+traced further.

@@ -64,6 +64,13 @@ fn mask_blocked_datagrams_at_a_node_with_fewer_connections_than_sessions() {
     tercet_sim::run_seed(10_061_814).unwrap();
 }
 
+/// A known issue (`journal/bug-queued-result-of-dead-host.md`).
+#[test]
+#[should_panic(expected = "without progress")]
+fn time_out_a_result_that_waits_behind_another_from_a_dead_host() {
+    tercet_sim::run_seed(11_844_574).unwrap();
+}
+
 /// This package is optimized in every profile. See `journal/bug-miscompiled-deadline.md`.
 #[test]
 fn absent_deadline_stays_absent_in_optimized_code() {
