@@ -120,9 +120,9 @@ pub async fn monitor_disk(directory: Arc<OpenDirectory>, report_state: impl Fn(D
 
 async fn report_probe(probe: impl Future<Output = Result<()>>, report_state: impl Fn(DiskState)) {
     let mut probe = pin!(probe);
-    let result = match tokio::time::timeout(PROBE_TIMEOUT, &mut probe).await {
-        Ok(result) => result,
-        Err(_) => {
+    let result = match wait_for_probe(&mut probe).await {
+        Some(result) => result,
+        None => {
             report_state(DiskState::Stalled(describe_stall()));
             probe.await
         }
@@ -131,7 +131,19 @@ async fn report_probe(probe: impl Future<Output = Result<()>>, report_state: imp
 }
 
 async fn limit_probe(probe: impl Future<Output = Result<()>>) -> Result<()> {
-    tokio::time::timeout(PROBE_TIMEOUT, probe).await.unwrap_or_else(|_| Err(describe_stall()))
+    wait_for_probe(probe).await.unwrap_or_else(|| Err(describe_stall()))
+}
+
+/// Waits for [`PROBE_TIMEOUT`] in steps, so that a pause of this process uses up only one.
+async fn wait_for_probe(probe: impl Future<Output = Result<()>>) -> Option<Result<()>> {
+    const STEP_COUNT: u32 = 15;
+    let mut probe = pin!(probe);
+    for _ in 0..STEP_COUNT {
+        if let Ok(result) = tokio::time::timeout(PROBE_TIMEOUT / STEP_COUNT, &mut probe).await {
+            return Some(result);
+        }
+    }
+    None
 }
 
 async fn run_probe(directory: PathBuf, probe: impl FnOnce(&Path) -> io::Result<()> + Send + 'static) -> Result<()> {
@@ -163,6 +175,19 @@ mod tests {
     use std::cell::RefCell;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn pause_of_the_process_is_no_stall() {
+        let probe = async {
+            tokio::time::advance(2 * PROBE_TIMEOUT).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            Ok(())
+        };
+        limit_probe(probe).await.unwrap();
+        let start = tokio::time::Instant::now();
+        limit_probe(std::future::pending()).await.unwrap_err();
+        assert_eq!(start.elapsed(), PROBE_TIMEOUT);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn slow_probe_is_reported_before_it_ends() {
