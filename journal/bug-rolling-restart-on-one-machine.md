@@ -1,0 +1,16 @@
+# Two fleet workloads fail on one machine
+
+**Found by** the fleet workloads.
+
+**Symptom.** With 6,430 processes on 32 cores, one run each. `fleet/restarts.toml` had two `StalledGift` violations in
+39 million calls: no call through a confirmed gift started within 5 s. It failed 0.14% of the unaffected calls and one
+job, and took 8.4 s to recover. `fleet/machine-failures.toml`, with its faults aimed at 5.4% of the processes, failed no
+unaffected call and had no violation, but missed its job p99 and did not recover from the power loss before the run
+ended. `fleet/outages.toml` passed.
+
+**Cause.** Unknown. All 400 shards restart within 80 s on the cores that also serve the load, which may starve nodes. At
+a tenth of the size there was no violation. Release 0.2.0 was not run for comparison.
+
+**Fix.** Not attempted.
+
+**Tests.** None.
