@@ -1,125 +1,591 @@
 # Journal
 
-One file for each design decision, with the options that lost. Figures are those of the entry's time;
-[docs/performance.md](../docs/performance.md) has the current ones. Each `bug-*.md` describes one bug: its symptom, cause,
-fix and test.
+Figures are those of an entry's time; [docs/performance.md](../docs/performance.md) has the current ones, and
+[docs/known-issues.md](../docs/known-issues.md) the open bugs. `scripts/index-journal.py` generates this page.
 
-## Handoffs and order
+| Directory | An entry has | It starts with |
+|---|---|---|
+| [`decisions/AREA/`](#decisions) | A problem, every option that was tried with its numbers, and the choice | A title, and a paragraph `**Conclusion.** ...` |
+| [`measurements/`](#measurements) | A run, its hardware, and where its time went | The same |
+| [`bugs/AREA/`](#bugs) | A symptom, its cause, the fix and the test | A title that states the symptom |
 
-| Entry | Conclusion |
-|---|---|
-| [deposit-free-certificates](deposit-free-certificates.md) | A gift is a MAC under the giver's session key, and costs the host nothing until it is redeemed. |
-| [ordering](ordering.md) | A fence in the certificate and a queue for each gift replace embargoes. |
-| [closed-ports](closed-ports.md) | A closed port makes a peer suspect and ends waiting calls, but no confirmed reference. |
-| [replayed-first-messages](replayed-first-messages.md) | A session replaces another, or a ticket, only once its initiator has answered. |
-| [wormhole](wormhole.md) | A certificate carries up to 1,024 bytes of the giver's earlier calls. |
-| [definite-handoffs](definite-handoffs.md) | A start window makes a handoff's error definite without a round trip. |
-| [dropped-calls](dropped-calls.md) | Expired calls are dropped, and a gift behind a drop that its giver did not know of fails. |
-| [call-options](call-options.md) | A call is queued before its options are set, which the protocol must tolerate. |
-| [skip-decisions](skip-decisions.md) | A refusal stops its queue until the holder decides. This replaced the hold and the provisional mark. |
-| [waivers](waivers.md) | The holder tells the host which calls later gifts do not require, so a fence is a position and one bit. |
-| [call-heuristics](call-heuristics.md) | Three of thirteen heuristics of calls and gifts earned nothing. |
-| [lying-givers](lying-givers.md) | Only a callee's proof lets a recipient send a call again. |
-| [late-timeouts](late-timeouts.md) | A timeout that the program sets is a fixed deadline. A starved driver bounds its reads by time, and waits for one slow pass. |
-| [inherent-limits](inherent-limits.md) | Snapshots, a suspect caller's results, leaked URIs and idle holders have limits that no fix removes. |
-| [drain](drain.md) | Givers report checkpoints of count and expiry, so a drain waits only for valid certificates. |
+The third bug in one mechanism needs a decision entry before another fix.
 
-## Sessions and transport
+## Decisions
+
+### applications
 
 | Entry | Conclusion |
 |---|---|
-| [transport-and-handshake](transport-and-handshake.md) | A session owns no socket, and its first message carries calls. |
-| [tcp-or-datagrams](tcp-or-datagrams.md) | Datagrams with TCP beat TCP alone by 3x to 24x in the tail under loss. |
-| [session-cost](session-cost.md) | Tickets spare a returning peer the public-key work. |
-| [first-contact](first-contact.md) | Deferring the ephemeral agreement gained less than 2x and was removed; the steps that lose nothing gained at most 6%. |
-| [handshake-batches](handshake-batches.md) | On virtual machines X25519 is a seventh of a first contact, so batches of 32 gain more than cheaper cryptography. |
-| [session-ownership](session-ownership.md) | Each session owns its tables, so that limits and threads can follow peers. |
-| [one-reference](one-reference.md) | A reference is one record with its calls and import; queued releases had nearly doubled the memory of hosted objects. |
-| [one-session](one-session.md) | A session is one value with its link and one timer; fewer look-ups simplify it, but save no time. |
-| [first-contact-under-loss](first-contact-under-loss.md) | A new session must recover from loss as fast as an established one. |
-| [stampede-collapse](stampede-collapse.md) | A fallback to TCP overloads a busy host; certificates carry its expected delay. |
-| [datagrams-of-a-session](datagrams-of-a-session.md) | Each datagram costs a wake-up, so a session's life needs few of them. |
-| [silence](silence.md) | A silent session probes over TCP from a budget that both ends' sizes limit, and moves only if TCP alone answers. |
-| [partition-recovery](partition-recovery.md) | Slow recovery came from `Reconnecting`, which now starts no handshake beside one that is unanswered. |
-| [nat-mappings](nat-mappings.md) | A recipient reaches a host behind NAT with a new session through the mapping of an existing one. |
-| [smaller-link](smaller-link.md) | A session owns its handshake, and an idle link takes 640 bytes; spare keys earn their place. |
-| [link-heuristics](link-heuristics.md) | Of 33 mechanisms of the link that were switched off, three earned nothing and are removed. |
-| [deferred-acks](deferred-acks.md) | A sparse call takes two datagrams. |
-| [wake-ups](wake-ups.md) | Prompt acknowledgements. Replaced by deferred-acks. |
-| [repair-order](repair-order.md) | A repair precedes new bytes. |
-| [sockets-and-names](sockets-and-names.md) | A dynamic platform trait has no measurable cost. |
-| [secrets](secrets.md) | Secrets come from no generator in the process. |
-| [review-of-the-introduced-handshake](review-of-the-introduced-handshake.md) | A model's review: the construction holds, but its time bounds, documented losses and tests need corrections. |
+| [api-size](decisions/applications/api-size.md) | The API layer lost 370 lines of forwarding. The crates that could replace more of it lose features. |
+| [blob-placement](decisions/applications/blob-placement.md) | Blobs are placed by digest, and clients index those that are elsewhere. |
+| [message-streams](decisions/applications/message-streams.md) | Messages are frames on a byte stream. They move about 1.3 times as fast as in tonic, and 1.7 times without field names. |
+| [payload-codec](decisions/applications/payload-codec.md) | `rmp-serde` changed some values, so the codec is our own. |
+| [payload-encoding](decisions/applications/payload-encoding.md) | References and streams are indexes into tables beside the payload. |
+| [python-bindings](decisions/applications/python-bindings.md) | A call takes its position when it is made, so it is no coroutine. |
+| [python-start-check](decisions/applications/python-start-check.md) | A Python call is checked when it gets its thread or event loop, and holds its queue until then. blocked event loop it started late, and a later `def` method could overtake it (`[3, 5, 4]` in the test). It now holds the queue until its check, as a Rust handler does until its first poll (`DynamicObject::DEFERS_START`). That at first cost a round trip between threads and an iteration of the event loop for each call. Refusing without holding the queue was rejected: later calls would already have started behind one whose caller may have detached it. |
+| [python-threads](decisions/applications/python-threads.md) | The package's runtime has one thread. |
+| [real-build](decisions/applications/real-build.md) | Bazel drives the main job, as a check on generated load. |
+| [slow-peers](decisions/applications/slow-peers.md) | Sessions keep moving averages, and a fleet view takes the median of the observers. |
 
-## Streams and memory
+### handoffs
 
 | Entry | Conclusion |
 |---|---|
-| [stream-credit](stream-credit.md) | Real bytes are charged, not reservations. |
-| [transfer-scheduler](transfer-scheduler.md) | A node paces its own link, and finishes the shortest transfer first. |
-| [foreign-delay](foreign-delay.md) | A drain measures the delay that others cause, and transfers keep their own queue above it. |
-| [connection-slots](connection-slots.md) | The responder grants connections explicitly, so a peer can tell a queue from a dead host. Its queues are replaced by admitted-transfers. |
-| [admitted-transfers](admitted-transfers.md) | Bulk data without a free slot continues in datagrams. |
-| [stampede-transfers](stampede-transfers.md) | On a fast link, a short transfer costs its datagrams. It assumes the size of other links, and skips slow start. |
-| [payload-priority](payload-priority.md) | A payload precedes streams in the scheduler and on its connection. |
-| [pool-fairness](pool-fairness.md) | Waiting in the kernel's accept queue. Replaced by connection-slots. |
-| [streamed-byte](streamed-byte.md) | The floor of a byte is one cipher pass and one copy through the kernel. |
-| [reply-memory](reply-memory.md) | A handler is not polled while its session's replies exceed their limit. |
+| [call-heuristics](decisions/handoffs/call-heuristics.md) | Three of thirteen heuristics of calls and gifts earned nothing. |
+| [call-options](decisions/handoffs/call-options.md) | A call is queued before its options are set, which the protocol must tolerate. |
+| [closed-ports](decisions/handoffs/closed-ports.md) | A closed port makes a peer suspect and ends waiting calls, but no confirmed reference. |
+| [definite-handoffs](decisions/handoffs/definite-handoffs.md) | A start window makes a handoff's error definite without a round trip. |
+| [deposit-free-certificates](decisions/handoffs/deposit-free-certificates.md) | A gift is a MAC under the giver's session key, and costs the host nothing until it is redeemed. |
+| [drain](decisions/handoffs/drain.md) | Givers report checkpoints of count and expiry, so a drain waits only for valid certificates. |
+| [dropped-calls](decisions/handoffs/dropped-calls.md) | Expired calls are dropped, and a gift behind a drop that its giver did not know of fails. |
+| [inherent-limits](decisions/handoffs/inherent-limits.md) | Snapshots, a suspect caller's results, leaked URIs and idle holders have limits that no fix removes. |
+| [late-timeouts](decisions/handoffs/late-timeouts.md) | A timeout that the program sets is a fixed deadline. A starved driver bounds its reads by time, and waits for one slow pass. |
+| [lying-givers](decisions/handoffs/lying-givers.md) | Only a callee's proof lets a recipient send a call again. |
+| [ordering](decisions/handoffs/ordering.md) | A fence in the certificate and a queue for each gift replace embargoes. |
+| [replayed-first-messages](decisions/handoffs/replayed-first-messages.md) | A session replaces another, or a ticket, only once its initiator has answered. |
+| [skip-decisions](decisions/handoffs/skip-decisions.md) | A refusal stops its queue until the holder decides. This replaced the hold and the provisional mark. |
+| [waivers](decisions/handoffs/waivers.md) | The holder tells the host which calls later gifts do not require, so a fence is a position and one bit. |
+| [wormhole](decisions/handoffs/wormhole.md) | A certificate carries up to 1,024 bytes of the giver's earlier calls. |
 
-## CPU and scheduling
-
-| Entry | Conclusion |
-|---|---|
-| [service-order](service-order.md) | One fixed order of work replaces the driver's time slices and weights. |
-| [admission-and-idle-sessions](admission-and-idle-sessions.md) | Established peers are served before a stampede's handshakes. |
-| [overload](overload.md) | A call is refused when it would start, and only heavy callers have a queue. They then refuse their own excess. A host with a lagging socket discards old first messages. |
-| [teardown](teardown.md) | Timers and releases run in steps of 64, and the driver reads its socket after each. |
-| [session-heuristics](session-heuristics.md) | Three heuristics were removed, eight got a test, and three are undecided. |
-| [blocked-handlers](blocked-handlers.md) | A watchdog replaces a driver that user code blocks. |
-| [handler-scheduling](handler-scheduling.md) | Handlers on the driver's task. Replaced by blocked-handlers and service-order. |
-| [multi-core-host](multi-core-host.md) | One endpoint for all cores. Replaced by the partitions of session-ownership. |
-| [offload](offload.md) | Bursts of handshakes run on other threads. |
-| [wide-messages](wide-messages.md) | Offload threads never take the partition's lock, and a wide message leaves in one flight. The worker's CPU is the rest. |
-| [driver-heuristics](driver-heuristics.md) | Prefetching earned 2% and is gone; polling, extra reads and timer rearming earn their place. |
-| [wide-jobs](wide-jobs.md) | The grid split wide jobs itself. Removed in grid-without-polling, because that is the library's job. |
-| [spinning](spinning.md) | The driver polls only between close packets. |
-| [slowest-jobs](slowest-jobs.md) | A wide job is bound by its worker's main thread. No arrangement of threads gains a tenth more. |
-| [cold-wake-ups](cold-wake-ups.md) | At peak, a wake-up less and denser code each save 2%; fewer locks and clock readings save nothing. |
-| [call-cost](call-cost.md) | The profile of a small call is flat, so gains come from many small changes. |
-
-## Payloads, Python and the build cluster
+### scheduling
 
 | Entry | Conclusion |
 |---|---|
-| [payload-encoding](payload-encoding.md) | References and streams are indexes into tables beside the payload. |
-| [payload-codec](payload-codec.md) | `rmp-serde` changed some values, so the codec is our own. |
-| [api-size](api-size.md) | The API layer lost 370 lines of forwarding. The crates that could replace more of it lose features. |
-| [python-bindings](python-bindings.md) | A call takes its position when it is made, so it is no coroutine. |
-| [python-threads](python-threads.md) | The package's runtime has one thread. |
-| [python-start-check](python-start-check.md) | A Python call is checked when it gets its thread or event loop, and holds its queue until then. |
-| [message-streams](message-streams.md) | Messages are frames on a byte stream. They move about 1.3 times as fast as in tonic, and 1.7 times without field names. |
-| [slow-peers](slow-peers.md) | Sessions keep moving averages, and a fleet view takes the median of the observers. |
-| [real-build](real-build.md) | Bazel drives the main job, as a check on generated load. |
-| [blob-placement](blob-placement.md) | Blobs are placed by digest, and clients index those that are elsewhere. |
+| [admission-and-idle-sessions](decisions/scheduling/admission-and-idle-sessions.md) | Established peers are served before a stampede's handshakes. |
+| [blocked-handlers](decisions/scheduling/blocked-handlers.md) | A watchdog replaces a driver that user code blocks. |
+| [call-cost](decisions/scheduling/call-cost.md) | The profile of a small call is flat, so gains come from many small changes. |
+| [cold-wake-ups](decisions/scheduling/cold-wake-ups.md) | At peak, a wake-up less and denser code each save 2%; fewer locks and clock readings save nothing. |
+| [driver-heuristics](decisions/scheduling/driver-heuristics.md) | Prefetching earned 2% and is gone; polling, extra reads and timer rearming earn their place. |
+| [handler-scheduling](decisions/scheduling/handler-scheduling.md) | Handlers on the driver's task. Replaced by blocked-handlers and service-order. |
+| [multi-core-host](decisions/scheduling/multi-core-host.md) | One endpoint for all cores. Replaced by the partitions of session-ownership. |
+| [offload](decisions/scheduling/offload.md) | Bursts of handshakes run on other threads. |
+| [overload](decisions/scheduling/overload.md) | A call is refused when it would start, and only heavy callers have a queue. They then refuse their own excess. A host with a lagging socket discards old first messages. |
+| [service-order](decisions/scheduling/service-order.md) | One fixed order of work replaces the driver's time slices and weights. |
+| [session-heuristics](decisions/scheduling/session-heuristics.md) | Three heuristics were removed, eight got a test, and three are undecided. |
+| [slowest-jobs](decisions/scheduling/slowest-jobs.md) | A wide job is bound by its worker's main thread. No arrangement of threads gains a tenth more. |
+| [spinning](decisions/scheduling/spinning.md) | The driver polls only between close packets. |
+| [teardown](decisions/scheduling/teardown.md) | Timers and releases run in steps of 64, and the driver reads its socket after each. |
+| [wide-jobs](decisions/scheduling/wide-jobs.md) | The grid split wide jobs itself. Removed in grid-without-polling, because that is the library's job. |
+| [wide-messages](decisions/scheduling/wide-messages.md) | Offload threads never take the partition's lock, and a wide message leaves in one flight. The worker's CPU is the rest. |
 
-## Testing and measuring
+### streams
 
 | Entry | Conclusion |
 |---|---|
-| [simulation](simulation.md) | The simulator drives the production state machine, with real cryptography. |
-| [cluster-simulation](cluster-simulation.md) | Whole nodes run on one runtime with paused time. |
-| [history-checking](history-checking.md) | Every call is checked, from summaries of logs that survive a kill. |
-| [independent-check](independent-check.md) | A second program and checker test the promises without their authors' assumptions. |
-| [fault-workloads](fault-workloads.md) | Open-loop load follows from the seed, and continues while nodes die. |
-| [grid-launcher](grid-launcher.md) | One plan, and no coordinator. |
-| [grid-scoring](grid-scoring.md) | Start and end records in a mapped log are scored after the run. |
-| [grid-without-polling](grid-without-polling.md) | The grid uses default settings and the library's failure detection. |
-| [replicas-in-the-grid](replicas-in-the-grid.md) | The seed chooses every host, so the grid has no use for a `ReplicaSet`. |
-| [bottleneck-links](bottleneck-links.md) | The grid, the simulator and the benchmark emulate a tail-drop queue, which loopback lacks. |
-| [grpc-baseline](grpc-baseline.md) | All systems run under one harness. |
-| [job-roofline](job-roofline.md) | A job needs one and a half round trips and four wake-ups. |
-| [shared-cores](shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
-| [baseline](baseline.md), [figures-of-version-2](figures-of-version-2.md), [cost-of-the-new-core](cost-of-the-new-core.md) | Figures of earlier versions on one machine. |
-| [cost-of-version-4](cost-of-version-4.md) | On one machine, the job p99 fell by 17% at peak and 43% for wide jobs. |
-| [cost-of-the-fixes](cost-of-the-fixes.md) | On one machine, release 0.3.0 takes about 7% more CPU time than 0.2.0, within the noise of single runs. |
-| [fleet](fleet.md), [fleet-of-version-3](fleet-of-version-3.md), [fleet-of-version-4](fleet-of-version-4.md) | A fleet shows extra round trips and full links, which loopback hides. |
+| [admitted-transfers](decisions/streams/admitted-transfers.md) | Bulk data without a free slot continues in datagrams. |
+| [connection-slots](decisions/streams/connection-slots.md) | The responder grants connections explicitly, so a peer can tell a queue from a dead host. Its queues are replaced by admitted-transfers. |
+| [foreign-delay](decisions/streams/foreign-delay.md) | A drain measures the delay that others cause, and transfers keep their own queue above it. |
+| [payload-priority](decisions/streams/payload-priority.md) | A payload precedes streams in the scheduler and on its connection. |
+| [pool-fairness](decisions/streams/pool-fairness.md) | Waiting in the kernel's accept queue. Replaced by connection-slots. |
+| [reply-memory](decisions/streams/reply-memory.md) | A handler is not polled while its session's replies exceed their limit. |
+| [stampede-transfers](decisions/streams/stampede-transfers.md) | On a fast link, a short transfer costs its datagrams. It assumes the size of other links, and skips slow start. |
+| [stream-credit](decisions/streams/stream-credit.md) | Real bytes are charged, not reservations. |
+| [streamed-byte](decisions/streams/streamed-byte.md) | The floor of a byte is one cipher pass and one copy through the kernel. |
+| [transfer-scheduler](decisions/streams/transfer-scheduler.md) | A node paces its own link, and finishes the shortest transfer first. |
+
+### testing
+
+| Entry | Conclusion |
+|---|---|
+| [bottleneck-links](decisions/testing/bottleneck-links.md) | The grid, the simulator and the benchmark emulate a tail-drop queue, which loopback lacks. |
+| [cluster-simulation](decisions/testing/cluster-simulation.md) | Whole nodes run on one runtime with paused time. |
+| [fault-workloads](decisions/testing/fault-workloads.md) | Open-loop load follows from the seed, and continues while nodes die. |
+| [grid-launcher](decisions/testing/grid-launcher.md) | One plan, and no coordinator. |
+| [grid-scoring](decisions/testing/grid-scoring.md) | Start and end records in a mapped log are scored after the run. |
+| [grid-without-polling](decisions/testing/grid-without-polling.md) | The grid uses default settings and the library's failure detection. |
+| [grpc-baseline](decisions/testing/grpc-baseline.md) | All systems run under one harness. |
+| [history-checking](decisions/testing/history-checking.md) | Every call is checked, from summaries of logs that survive a kill. |
+| [independent-check](decisions/testing/independent-check.md) | A second program and checker test the promises without their authors' assumptions. |
+| [replicas-in-the-grid](decisions/testing/replicas-in-the-grid.md) | The seed chooses every host, so the grid has no use for a `ReplicaSet`. |
+| [simulation](decisions/testing/simulation.md) | The simulator drives the production state machine, with real cryptography. |
+
+### transport
+
+| Entry | Conclusion |
+|---|---|
+| [datagrams-of-a-session](decisions/transport/datagrams-of-a-session.md) | Each datagram costs a wake-up, so a session's life needs few of them. |
+| [deferred-acks](decisions/transport/deferred-acks.md) | A sparse call takes two datagrams. |
+| [first-contact-under-loss](decisions/transport/first-contact-under-loss.md) | A new session must recover from loss as fast as an established one. |
+| [first-contact](decisions/transport/first-contact.md) | Deferring the ephemeral agreement gained less than 2x and was removed; the steps that lose nothing gained at most 6%. |
+| [handshake-batches](decisions/transport/handshake-batches.md) | On virtual machines X25519 is a seventh of a first contact, so batches of 32 gain more than cheaper cryptography. |
+| [link-heuristics](decisions/transport/link-heuristics.md) | Of 33 mechanisms of the link that were switched off, three earned nothing and are removed. |
+| [nat-mappings](decisions/transport/nat-mappings.md) | A recipient reaches a host behind NAT with a new session through the mapping of an existing one. |
+| [one-reference](decisions/transport/one-reference.md) | A reference is one record with its calls and import; queued releases had nearly doubled the memory of hosted objects. |
+| [one-session](decisions/transport/one-session.md) | A session is one value with its link and one timer; fewer look-ups simplify it, but save no time. |
+| [partition-recovery](decisions/transport/partition-recovery.md) | Slow recovery came from `Reconnecting`, which now starts no handshake beside one that is unanswered. |
+| [repair-order](decisions/transport/repair-order.md) | A repair precedes new bytes. |
+| [review-of-the-introduced-handshake](decisions/transport/review-of-the-introduced-handshake.md) | A model's review: the construction holds, but its time bounds, documented losses and tests need corrections. |
+| [secrets](decisions/transport/secrets.md) | Secrets come from no generator in the process. |
+| [session-cost](decisions/transport/session-cost.md) | Tickets spare a returning peer the public-key work. |
+| [session-ownership](decisions/transport/session-ownership.md) | Each session owns its tables, so that limits and threads can follow peers. |
+| [silence](decisions/transport/silence.md) | A silent session probes over TCP from a budget that both ends' sizes limit, and moves only if TCP alone answers. |
+| [size-of-sessions](decisions/transport/size-of-sessions.md) | Moving rarely used fields returned exports and sessions to their allocation classes; a link stays 16 bytes above its own. |
+| [smaller-link](decisions/transport/smaller-link.md) | A session owns its handshake, and an idle link takes 640 bytes; spare keys earn their place. |
+| [sockets-and-names](decisions/transport/sockets-and-names.md) | A dynamic platform trait has no measurable cost. |
+| [stampede-collapse](decisions/transport/stampede-collapse.md) | A fallback to TCP overloads a busy host; certificates carry its expected delay. |
+| [tcp-or-datagrams](decisions/transport/tcp-or-datagrams.md) | Datagrams with TCP beat TCP alone by 3x to 24x in the tail under loss. |
+| [transport-and-handshake](decisions/transport/transport-and-handshake.md) | A session owns no socket, and its first message carries calls. |
+| [wake-ups](decisions/transport/wake-ups.md) | Prompt acknowledgements. Replaced by deferred-acks. |
+
+## Measurements
+
+| Entry | Conclusion |
+|---|---|
+| [baseline](measurements/baseline.md) | Figures of earlier versions on one machine. |
+| [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | On one machine, release 0.3.0 takes about 7% more CPU time than 0.2.0, within the noise of single runs. |
+| [cost-of-the-new-core](measurements/cost-of-the-new-core.md) | Figures of earlier versions on one machine. |
+| [cost-of-version-4](measurements/cost-of-version-4.md) | On one machine, the job p99 fell by 17% at peak and 43% for wide jobs. |
+| [figures-of-version-2](measurements/figures-of-version-2.md) | Figures of earlier versions on one machine. |
+| [fleet-of-version-3](measurements/fleet-of-version-3.md) | A fleet shows extra round trips and full links, which loopback hides. |
+| [fleet-of-version-4](measurements/fleet-of-version-4.md) | A fleet shows extra round trips and full links, which loopback hides. |
+| [fleet](measurements/fleet.md) | A fleet shows extra round trips and full links, which loopback hides. |
+| [job-roofline](measurements/job-roofline.md) | A job needs one and a half round trips and four wake-ups. |
+| [shared-cores](measurements/shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
+
+## Bugs
+
+### call-state
+
+| Entry | Symptom |
+|---|---|
+| [abandoned-promise](bugs/call-state/abandoned-promise.md) | The pipelined result of an abandoned call was `Failed` |
+| [broken-publication](bugs/call-state/broken-publication.md) | A dropped local call ended a publication |
+| [calls-before-break](bugs/call-state/calls-before-break.md) | A break discarded the calls and gifts before it |
+| [cancel-after-wait](bugs/call-state/cancel-after-wait.md) | Cancelling a Python call after its wait left it detached |
+| [cancel-of-parked-upload](bugs/call-state/cancel-of-parked-upload.md) | Cancelling an upload had no effect once its abandoned wait had timed out |
+| [cancel-of-refused-call](bugs/call-state/cancel-of-refused-call.md) | `cancel()` ignored a call that its own node had refused |
+| [cancellation-after-break](bugs/call-state/cancellation-after-break.md) | Handlers were never cancelled, and a call outlasted its broken reference |
+| [cancellation-in-first-poll](bugs/call-state/cancellation-in-first-poll.md) | A handler saw no cancellation before its first `await` |
+| [cancelled-call-skipped](bugs/call-state/cancelled-call-skipped.md) | A call that `asyncio.wait_for` had abandoned was skipped in silence |
+| [detached-calls-at-shutdown](bugs/call-state/detached-calls-at-shutdown.md) | A shutdown discarded detached calls, and reported clean |
+| [detached-first-message](bugs/call-state/detached-first-message.md) | A call that was detached just after it was sent broke its reference after a short pause |
+| [dropped-nested-call](bugs/call-state/dropped-nested-call.md) | Later calls do not depend on a dropped, pipelined call of `with_context` |
+| [gift-of-cancelled-pipeline](bugs/call-state/gift-of-cancelled-pipeline.md) | The recipient of a pipelined gift got `Ok` from the incomplete object of a cancelled handler |
+| [held-nested-call](bugs/call-state/held-nested-call.md) | A nested call that was held but not polled missed its cancellation |
+| [interrupt-skips-call](bugs/call-state/interrupt-skips-call.md) | Ctrl-C on a Python host skipped a detached call |
+| [late-refusal-of-dynamic-object](bugs/call-state/late-refusal-of-dynamic-object.md) | Calls and gifts ran without a call that was refused late |
+| [nested-stream-hang](bugs/call-state/nested-stream-hang.md) | A nested call's result stream ignored the handler's cancellation |
+| [pipeline-of-ended-session](bugs/call-state/pipeline-of-ended-session.md) | A host discards the detached pipelined calls of an ended session |
+| [pipeline-with-context](bugs/call-state/pipeline-with-context.md) | Pipelining under `with_context` always failed |
+| [pipelined-retry](bugs/call-state/pipelined-retry.md) | `ReplicaSet::call` repeated calls that had run |
+| [shed-detached-call](bugs/call-state/shed-detached-call.md) | A starved host refused a call that had been detached |
+
+### certificates-drain
+
+| Entry | Symptom |
+|---|---|
+| [certificate-of-cut-giver](bugs/certificates-drain/certificate-of-cut-giver.md) | A certificate from a partition ended with its giver's restart |
+| [drain-giver-idle](bugs/certificates-drain/drain-giver-idle.md) | A drain ended while a certificate was live |
+| [evicted-certificate](bugs/certificates-drain/evicted-certificate.md) | A certificate survived the eviction of its giver |
+| [expired-gift-starts](bugs/certificates-drain/expired-gift-starts.md) | Calls started after their gift's lifetime |
+| [gift-after-paused-handshake](bugs/certificates-drain/gift-after-paused-handshake.md) | A gift ended early if its giver had read its host's clock late |
+| [handoff-after-shutdown](bugs/certificates-drain/handoff-after-shutdown.md) | A handoff and a local call outlived their node |
+| [late-lifetime](bugs/certificates-drain/late-lifetime.md) | A gift outlived its grant while it waited at its giver |
+| [objects-at-shutdown](bugs/certificates-drain/objects-at-shutdown.md) | `shutdown` returned before the objects were dropped |
+| [promise-gift-after-shutdown](bugs/certificates-drain/promise-gift-after-shutdown.md) | The gift of a resolved promise failed after its giver's clean shutdown |
+| [promise-gift-without-linger](bugs/certificates-drain/promise-gift-without-linger.md) | The gift of a promise failed if its giver closed an idle session at once |
+| [revoked-certificate](bugs/certificates-drain/revoked-certificate.md) | A drain waited for a revoked certificate |
+| [shutdown-paused-caller](bugs/certificates-drain/shutdown-paused-caller.md) | A drain and a shutdown discarded replies, and reported clean |
+| [stopped-clock](bugs/certificates-drain/stopped-clock.md) | A call started after `Failed` if the host's clock had stopped |
+| [wormhole-before-later-call](bugs/certificates-drain/wormhole-before-later-call.md) | Later calls and other frames removed a gift's wormhole |
+| [wormhole-in-result](bugs/certificates-drain/wormhole-in-result.md) | A wormhole lacked the giver's earlier calls |
+
+### checker-and-tests
+
+| Entry | Symptom |
+|---|---|
+| [check-cut-log](bugs/checker-and-tests/check-cut-log.md) | A cut log gave thousands of violations |
+| [check-lost-refusal](bugs/checker-and-tests/check-lost-refusal.md) | A lost refusal was reported as a violation of order |
+| [check-lost-revocation](bugs/checker-and-tests/check-lost-revocation.md) | A lost `revoke` was reported as `DropWhileHeld` |
+| [check-merge-gift-delay](bugs/checker-and-tests/check-merge-gift-delay.md) | `merge` passed bounds that it had not checked |
+| [check-stalled-gift](bugs/checker-and-tests/check-stalled-gift.md) | The checker passed a gift that was stalled for a minute |
+| [grid-crash-in-drain](bugs/checker-and-tests/grid-crash-in-drain.md) | The grid passed a run in which a shard crashed during its drain |
+| [old-compact-bound](bugs/checker-and-tests/old-compact-bound.md) | `merge` ignored a time bound for compact files of earlier releases |
+| [refused-replay-in-simulator](bugs/checker-and-tests/refused-replay-in-simulator.md) | The simulator took the refusal of a replayed call for its outcome |
+| [slow-fork-test](bugs/checker-and-tests/slow-fork-test.md) | A test of forked Python children timed out on an overloaded machine |
+| [starved-isolation-test](bugs/checker-and-tests/starved-isolation-test.md) | An isolation test timed out on an overloaded machine |
+| [truncated-run-logs](bugs/checker-and-tests/truncated-run-logs.md) | A report passed although logs of its run had lost data |
+| [undetected-mutations](bugs/checker-and-tests/undetected-mutations.md) | Two mutations were no longer detected |
+| [undiagnosed-rpc-reports](bugs/checker-and-tests/undiagnosed-rpc-reports.md) | Reports about calls that did not reproduce |
+| [zeroed-sealed-log](bugs/checker-and-tests/zeroed-sealed-log.md) | A sealed log whose end was zeros caused a false violation |
+
+### cli
+
+| Entry | Symptom |
+|---|---|
+| [command-interrupted-upload](bugs/cli/command-interrupted-upload.md) | Ctrl-C made a host store a truncated upload as complete |
+| [download-beside-broken-reference](bugs/cli/download-beside-broken-reference.md) | `tercet call` discarded a download because a reference in its result was broken |
+| [flattened-argument](bugs/cli/flattened-argument.md) | `tercet call` refused the fields of a flattened parameter |
+| [health-closed-pipe](bugs/cli/health-closed-pipe.md) | `tercet health` passed an unavailable node if its output was closed |
+| [json-usage-error](bugs/cli/json-usage-error.md) | A usage error was not JSON with `--json` |
+| [json-wide-integer](bugs/cli/json-wide-integer.md) | `tercet call` changed an integer above 2^64 |
+| [output-dev-stdout](bugs/cli/output-dev-stdout.md) | `--output` destroyed files |
+| [output-final-error](bugs/cli/output-final-error.md) | A failed message stream replaced its `--output` file |
+| [secret-in-config-error](bugs/cli/secret-in-config-error.md) | The command printed a misplaced key or URI |
+| [signal-ignored](bugs/cli/signal-ignored.md) | `tercet call` ignored signals while it waited for a pipe |
+| [status-stderr-full](bugs/cli/status-stderr-full.md) | `tercet call` panicked if standard error was not writable |
+| [then-status](bugs/cli/then-status.md) | Three wrong answers of the command |
+| [unchecked-then-arguments](bugs/cli/unchecked-then-arguments.md) | `tercet call --then` ignored a misspelled argument |
+| [upload-host-killed](bugs/cli/upload-host-killed.md) | `tercet call` exited with 0 although its upload had failed |
+
+### client-helpers
+
+| Entry | Symptom |
+|---|---|
+| [key-choice](bugs/client-helpers/key-choice.md) | A new `ReplicaSet` mapped a key to the first member that connected |
+| [key-replacement-direct-calls](bugs/client-helpers/key-replacement-direct-calls.md) | Replacing a key failed a call |
+| [log-healthy](bugs/client-helpers/log-healthy.md) | Healthy nodes logged at `INFO` |
+| [miscompiled-deadline](bugs/client-helpers/miscompiled-deadline.md) | An optimized incremental build turned an absent deadline into one in the past |
+| [secrets](bugs/client-helpers/secrets.md) | Errors repeated a key or a URI |
+| [stale-uri](bugs/client-helpers/stale-uri.md) | `Reconnecting::from_fn` ignored a healthy standby |
+| [tutorial-overlap](bugs/client-helpers/tutorial-overlap.md) | The tutorial's shard corrupted a confirmed artifact |
+
+### codec
+
+| Entry | Symptom |
+|---|---|
+| [buffered-value](bugs/codec/buffered-value.md) | A `Value` inside `tag`, `untagged` or `flatten` escaped the limit on untyped values |
+| [changed-number](bugs/codec/changed-number.md) | A float parameter changed a number |
+| [fallback-variant](bugs/codec/fallback-variant.md) | `Value` turned `Some(None)` into `None` |
+| [large-vector](bugs/codec/large-vector.md) | A `Vec<u8>` over 8 MiB no longer arrived in a tagged enum or an untyped result |
+| [named-tuple](bugs/codec/named-tuple.md) | An array filled the fields of a struct by position |
+| [renamed-argument](bugs/codec/renamed-argument.md) | `$describe` gave a key that the host ignored |
+| [untagged-stream](bugs/codec/untagged-stream.md) | A stream or reference arrived as an integer |
+| [untagged-value-count](bugs/codec/untagged-value-count.md) | An `untagged` argument counted its `Value` once for each variant |
+| [value-memory](bugs/codec/value-memory.md) | Decoding into `Value` took 143 times the size of the payload |
+| [wide-interface](bugs/codec/wide-interface.md) | `connect` accepted any object with many methods |
+
+### driver-starvation
+
+| Entry | Symptom |
+|---|---|
+| [blocked-log](bugs/driver-starvation/blocked-log.md) | A log subscriber stalled or stopped the node |
+| [blocking-handler](bugs/driver-starvation/blocking-handler.md) | One blocking handler stopped other peers' streams |
+| [late-timeouts](bugs/driver-starvation/late-timeouts.md) | A starved caller's timeouts came after a plain timer |
+| [light-client](bugs/driver-starvation/light-client.md) | An overloaded host refused a light client |
+| [nested-blocking](bugs/driver-starvation/nested-blocking.md) | Handlers that blocked on nested calls stopped the node for good |
+| [rolling-restart-on-one-machine](bugs/driver-starvation/rolling-restart-on-one-machine.md) | Two fleet workloads fail on one machine |
+| [session-lockout](bugs/driver-starvation/session-lockout.md) | A starved host accepted no session, and stalled its gifts |
+| [stalled-gifts](bugs/driver-starvation/stalled-gifts.md) | A starved host delays the first calls of gifts (partly open) |
+| [starved-run-queue](bugs/driver-starvation/starved-run-queue.md) | A starved process did not count its driver's wait in the run queue |
+| [starved-timers](bugs/driver-starvation/starved-timers.md) | A backlog of blocking handlers stopped all timers |
+| [stopped-thread](bugs/driver-starvation/stopped-thread.md) | A wait panicked after its node's runtime had ended |
+| [thread-exit-call](bugs/driver-starvation/thread-exit-call.md) | A call from the destructor of a thread-local value aborted the process |
+| [thread-limit](bugs/driver-starvation/thread-limit.md) | One download stopped the node if no thread could start |
+| [timeout-behind-discards](bugs/driver-starvation/timeout-behind-discards.md) | A timeout waited for two reads of a starved host's socket |
+
+### file-streams
+
+| Entry | Symptom |
+|---|---|
+| [appended-file](bugs/file-streams/appended-file.md) | The stream of a file that was only appended to failed |
+| [changed-file](bugs/file-streams/changed-file.md) | A truncated file ended its stream cleanly |
+| [dropped-pipe-reader](bugs/file-streams/dropped-pipe-reader.md) | A dropped stream of a pipe took bytes of the next one |
+| [dropped-save](bugs/file-streams/dropped-save.md) | A dropped `save` replaced a later file |
+| [failed-messages-sent-empty](bugs/file-streams/failed-messages-sent-empty.md) | A `MessageStream` that was passed on after its error arrived empty and complete |
+| [failed-save](bugs/file-streams/failed-save.md) | A failed `save` had replaced the file |
+| [mapped-file](bugs/file-streams/mapped-file.md) | A file that was rewritten through `mmap` during its stream arrived mixed |
+| [read-stream-sent-empty](bugs/file-streams/read-stream-sent-empty.md) | A stream that had been read was sent as an empty one |
+| [restored-mtime](bugs/file-streams/restored-mtime.md) | A file that was rewritten during its stream arrived mixed |
+| [save-group](bugs/file-streams/save-group.md) | `save` let another group read a private file |
+| [save-link-count](bugs/file-streams/save-link-count.md) | A crash after `save` lost the new file and the earlier one |
+| [shared-offset](bugs/file-streams/shared-offset.md) | Overlapping streams of a cloned file each ended cleanly with half of its bytes |
+| [sysctl-file](bugs/file-streams/sysctl-file.md) | A file under `/proc/sys` arrived as one byte |
+
+### other-quotas
+
+| Entry | Symptom |
+|---|---|
+| [drop-records](bugs/other-quotas/drop-records.md) | Records of dropped calls broke a published reference |
+| [fan-in](bugs/other-quotas/fan-in.md) | Gifts from many givers exceeded the host's limit of sessions |
+| [full-health](bugs/other-quotas/full-health.md) | A host that refused references was `Serving` |
+| [grant-memory](bugs/other-quotas/grant-memory.md) | A grant cost its host 12 KB for each reference |
+| [leak-workload](bugs/other-quotas/leak-workload.md) | Shards' memory grew throughout the leak workload |
+| [lookups-through-a-name](bugs/other-quotas/lookups-through-a-name.md) | Lookups through a DNS name exceeded the host's limit of sessions |
+| [reclaim-after-restart](bugs/other-quotas/reclaim-after-restart.md) | A dead holder's objects stayed for 100 s if it restarted late |
+| [resolve-burst](bugs/other-quotas/resolve-burst.md) | Many gifts that resolved at once closed their session |
+| [revocable-burst](bugs/other-quotas/revocable-burst.md) | Revocable gifts and revocations filled their giver's ledger |
+| [session-count](bugs/other-quotas/session-count.md) | Each partition had all of `max_sessions` |
+| [sessions-of-one-uri](bugs/other-quotas/sessions-of-one-uri.md) | One giver locked the other holders of its URI out |
+| [stream-stall](bugs/other-quotas/stream-stall.md) | One revocation stopped its host |
+| [unawaited-revoke](bugs/other-quotas/unawaited-revoke.md) | A revocation that nobody awaited leaked memory |
+| [uri-identities](bugs/other-quotas/uri-identities.md) | Invented identities took every reference |
+
+### paths-liveness
+
+| Entry | Symptom |
+|---|---|
+| [dial-back-not-executed](bugs/paths-liveness/dial-back-not-executed.md) | A call that had run was `NotExecuted` after its host had dialled back |
+| [dial-back-route](bugs/paths-liveness/dial-back-route.md) | Gifts of a host behind NAT failed after a lost connection or a restart |
+| [endless-acknowledgement-requests](bugs/paths-liveness/endless-acknowledgement-requests.md) | A connection that bulk data avoided got empty records without end |
+| [failure-detection](bugs/paths-liveness/failure-detection.md) | Suspicion came late on a long round trip |
+| [few-connections](bugs/paths-liveness/few-connections.md) | A handoff timed out at a node without UDP that had fewer connections than sessions |
+| [filter-after-first-message](bugs/paths-liveness/filter-after-first-message.md) | A call that had run was reported as refused by the caller's peer filter |
+| [handshake-after-partition](bugs/paths-liveness/handshake-after-partition.md) | After a partition, a new handoff waited for the backoff of older handshakes |
+| [idle-time-as-stall](bugs/paths-liveness/idle-time-as-stall.md) | Idle time before a stall extended the leases of silent peers |
+| [killed-initiator](bugs/paths-liveness/killed-initiator.md) | With one protocol blocked, calls to a killed host waited for their timeout |
+| [lease-on-long-round-trip](bugs/paths-liveness/lease-on-long-round-trip.md) | On a long round trip, idle sessions ended in a partition as long as the lease |
+| [mtu-black-hole](bugs/paths-liveness/mtu-black-hole.md) | Bulk data kept returning to connections that carried nothing |
+| [nat-second-session](bugs/paths-liveness/nat-second-session.md) | Sessions that were started toward a NAT mapping neither followed nor shared it |
+| [nat-without-udp](bugs/paths-liveness/nat-without-udp.md) | Gifts of a host behind NAT failed at a recipient with several partitions, without UDP |
+| [overdue-dial](bugs/paths-liveness/overdue-dial.md) | Bulk data waited a second for a lost SYN |
+| [partition](bugs/paths-liveness/partition.md) | Sessions ended in a partition that was shorter than the lease |
+| [slow-fallback](bugs/paths-liveness/slow-fallback.md) | The move to TCP timed out chains of gifts |
+| [small-pool](bugs/paths-liveness/small-pool.md) | Hosts that were cut off blocked a small pool |
+| [stale-blocked-address](bugs/paths-liveness/stale-blocked-address.md) | A live host was reported dead after one handshake over TCP |
+| [stale-certificates](bugs/paths-liveness/stale-certificates.md) | Stale certificates made a valid one time out |
+| [stall-as-missing-acknowledgement](bugs/paths-liveness/stall-as-missing-acknowledgement.md) | After its own pause, a host took a healthy caller for unreachable |
+
+### payload-memory
+
+| Entry | Symptom |
+|---|---|
+| [arguments-behind-results](bugs/payload-memory/arguments-behind-results.md) | On a full node, large arguments waited for as long as results kept arriving |
+| [copied-containers](bugs/payload-memory/copied-containers.md) | The copies of containers in Python results had no limit |
+| [dead-uploaders](bugs/payload-memory/dead-uploaders.md) | Peers that stopped during their large calls stalled every other large call |
+| [gift-behind-results](bugs/payload-memory/gift-behind-results.md) | A gift waited for its giver's Python results |
+| [gift-behind-running-handlers](bugs/payload-memory/gift-behind-running-handlers.md) | A gift waited too long for its giver's handlers, or lifted their limit |
+| [large-call-behind-stream](bugs/payload-memory/large-call-behind-stream.md) | A large call was never sent beside a concurrent call |
+| [local-deadlock](bugs/payload-memory/local-deadlock.md) | Nested local calls deadlocked on their credit |
+| [memory-deadlock](bugs/payload-memory/memory-deadlock.md) | Large payloads waited for each other's memory |
+| [memory-wait-ends-early](bugs/payload-memory/memory-wait-ends-early.md) | A large call that waited for memory was refused after 30 s, whatever its timeout |
+| [nested-result-deadlock](bugs/payload-memory/nested-result-deadlock.md) | Running calls and their nested results waited for each other's memory |
+| [one-way-callers-memory](bugs/payload-memory/one-way-callers-memory.md) | Callers that received nothing kept a host's memory full |
+| [overdraft-closes-others](bugs/payload-memory/overdraft-closes-others.md) | A full node closed a healthy session |
+| [paused-peer-of-full-node](bugs/payload-memory/paused-peer-of-full-node.md) | A short pause of a caller lost its large calls at a full host (partly open) |
+| [queued-result-of-dead-host](bugs/payload-memory/queued-result-of-dead-host.md) | A call whose result waited behind another from a dead host timed out late |
+| [reply-memory](bugs/payload-memory/reply-memory.md) | Results with a reference escaped their session's limit |
+| [result-memory](bugs/payload-memory/result-memory.md) | Python results were copied beyond their session's share of memory |
+| [slow-caller-lock](bugs/payload-memory/slow-caller-lock.md) | One slow caller stalled every caller of an object with a lock |
+| [suspect-callers-queue](bugs/payload-memory/suspect-callers-queue.md) | A caller that paused for 3 s lost the results of all its queued calls |
+| [writable-wakeup](bugs/payload-memory/writable-wakeup.md) | `writable()` missed its wake-up |
+
+### python-lifecycle
+
+| Entry | Symptom |
+|---|---|
+| [closed-loop](bugs/python-lifecycle/closed-loop.md) | A call on a closed event loop was never refused |
+| [exit-abort](bugs/python-lifecycle/exit-abort.md) | A Python process aborted at exit while it sent dataclass instances |
+| [exit-in-async-method](bugs/python-lifecycle/exit-in-async-method.md) | `SystemExit` in an `async def` method ended the host |
+| [finalizer-of-closed-loop](bugs/python-lifecycle/finalizer-of-closed-loop.md) | Python drops the objects of a closed event loop in another thread |
+| [finalizers-on-other-loop](bugs/python-lifecycle/finalizers-on-other-loop.md) | Python's `shutdown` did not wait for the objects of an event loop in another thread |
+| [fork-deadlock](bugs/python-lifecycle/fork-deadlock.md) | Starting a node while another thread forked stopped the process |
+| [fork-during-first-use](bugs/python-lifecycle/fork-during-first-use.md) | A forked Python child hung in what another thread was using for the first time |
+| [fork-hang](bugs/python-lifecycle/fork-hang.md) | A forked child hung if its parent was logging, or dialling for the first time |
+| [fork-in-handler](bugs/python-lifecycle/fork-in-handler.md) | A child that a `def` method forked hung after it had waited 1 s |
+| [forked-messages](bugs/python-lifecycle/forked-messages.md) | A forked child read its parent's buffered messages |
+| [interrupted-finalizers](bugs/python-lifecycle/interrupted-finalizers.md) | Ctrl-C or SIGTERM ended a Python host without dropping its objects |
+| [interrupted-shutdown](bugs/python-lifecycle/interrupted-shutdown.md) | Ctrl-C during `shutdown` waited for the whole timeout |
+| [object-ends-with-loop](bugs/python-lifecycle/object-ends-with-loop.md) | A Python object ended with the event loop that hosted it |
+| [objects-at-exit](bugs/python-lifecycle/objects-at-exit.md) | A threaded Python host exited without dropping its objects |
+| [python-log-filter](bugs/python-lifecycle/python-log-filter.md) | An exception in a log filter ended Python's log thread |
+
+### python-streams
+
+| Entry | Symptom |
+|---|---|
+| [abandoned-read-all](bugs/python-streams/abandoned-read-all.md) | An abandoned `read_all` or `save` could not be stopped |
+| [abandoned-writable](bugs/python-streams/abandoned-writable.md) | A `writable()` that had timed out blocked every later one |
+| [abort-ignored](bugs/python-streams/abort-ignored.md) | `ByteWriter.abort` was ignored during a write |
+| [anext-default](bugs/python-streams/anext-default.md) | `await anext(byte_stream, None)` never returned |
+| [cancelled-save-outcome](bugs/python-streams/cancelled-save-outcome.md) | A Python `save` reported a timeout or an error although it had replaced its file |
+| [close-hangs-reader](bugs/python-streams/close-hangs-reader.md) | `ByteStream.close()` left a waiting reader suspended |
+| [closed-generator-ends-cleanly](bugs/python-streams/closed-generator-ends-cleanly.md) | `shutdown_asyncgens` truncated a `MessageStream` without an error |
+| [closed-source](bugs/python-streams/closed-source.md) | A Python `MessageStream` of a closed source ended normally |
+| [gathered-reads](bugs/python-streams/gathered-reads.md) | Gathered reads of a Python stream returned its messages out of order |
+| [interrupted-read](bugs/python-streams/interrupted-read.md) | A Python reader lost messages from its buffer |
+| [python-interrupted-upload](bugs/python-streams/python-interrupted-upload.md) | Ctrl-C made a host store a Python program's truncated upload as complete |
+| [python-save](bugs/python-streams/python-save.md) | Python's `save` kept a set-user-ID bit, and resolved its path late |
+| [python-terminated-upload](bugs/python-streams/python-terminated-upload.md) | SIGTERM made a host store a Python program's truncated upload as complete |
+| [quiet-pipe-source](bugs/python-streams/quiet-pipe-source.md) | A Python `MessageStream` cannot close the buffered file of a quiet pipe (open) |
+| [quiet-source-leak](bugs/python-streams/quiet-source-leak.md) | A quiet blocking source of a `MessageStream` was never closed |
+| [save-absorbs-cancellation](bugs/python-streams/save-absorbs-cancellation.md) | A task that awaited the task of a Python `save` could lose its cancellation |
+| [save-in-wait-for](bugs/python-streams/save-in-wait-for.md) | On Python 3.11, a cancelled `wait_for` reported a timeout for a `save` that had replaced its file |
+| [source-context](bugs/python-streams/source-context.md) | The sources of Python message streams ran with the wrong context variables |
+| [wrapped-pipe](bugs/python-streams/wrapped-pipe.md) | After Ctrl-C, the truncated stream of a wrapped pipe was complete |
+
+### python-threads
+
+| Entry | Symptom |
+|---|---|
+| [blocking-finalizer](bugs/python-threads/blocking-finalizer.md) | A blocking `__del__` stopped the `def` methods of every caller |
+| [dispatcher-stops](bugs/python-threads/dispatcher-stops.md) | An attribute that hid a method stopped every Python object of the node |
+| [gift-behind-threads](bugs/python-threads/gift-behind-threads.md) | A gift waited for its giver's share of the Python handler threads |
+| [givers-fill-threads](bugs/python-threads/givers-fill-threads.md) | The long `def` methods of two givers hold every Python handler thread (open) |
+| [handler-thread-loss](bugs/python-threads/handler-thread-loss.md) | An exception with a lone surrogate ended a handler thread |
+| [health-behind-handlers](bugs/python-threads/health-behind-handlers.md) | Health checks waited for Python's handler threads |
+| [nested-calls-share-threads](bugs/python-threads/nested-calls-share-threads.md) | Nested `def` calls of one caller wait for each other while threads are free (open) |
+| [paused-uploader](bugs/python-threads/paused-uploader.md) | One paused uploader held every handler thread |
+| [save-deadlock](bugs/python-threads/save-deadlock.md) | More than 512 concurrent Python `save` calls stopped the process |
+| [second-thread-starved](bugs/python-threads/second-thread-starved.md) | A caller with one open `def` call got no second thread on a busy host |
+| [stalled-callers](bugs/python-threads/stalled-callers.md) | Several stalled callers held every Python handler thread |
+| [start-after-failure](bugs/python-threads/start-after-failure.md) | A detached call started after its handoff had failed |
+| [start-after-revoke](bugs/python-threads/start-after-revoke.md) | A Python method started after `revoke()` had succeeded |
+| [unlimited-handler-threads](bugs/python-threads/unlimited-handler-threads.md) | The threads that replace stalled Python handlers had no limit |
+| [upload-starves-loop](bugs/python-threads/upload-starves-loop.md) | One upload stopped every `async def` method of a Python host |
+| [waiting-sources](bugs/python-threads/waiting-sources.md) | Unread streams of blocking generators stopped a Python host |
+
+### python-values
+
+| Entry | Symptom |
+|---|---|
+| [changed-values](bugs/python-values/changed-values.md) | Python values arrived different without an error |
+| [colliding-keys](bugs/python-values/colliding-keys.md) | Dictionary keys with one hash stopped a Python host |
+| [colliding-probes](bugs/python-values/colliding-probes.md) | Dictionary keys with one probe sequence stopped a Python host |
+| [forward-annotation](bugs/python-values/forward-annotation.md) | On Python 3.14, `@tercet.method` raised `NameError` for an unquoted forward reference |
+| [interceptor-bypass](bugs/python-values/interceptor-bypass.md) | Python's interceptors did not see `$describe` or the administration |
+| [interceptor-keeps-arguments](bugs/python-values/interceptor-keeps-arguments.md) | A Python interceptor that converted an exception kept the call's gifts |
+| [method-mark-leak](bugs/python-values/method-mark-leak.md) | `tercet.method(Base.name)` exposed the method on every subclass |
+| [python-secrets](bugs/python-values/python-secrets.md) | Python's errors repeated a misplaced key or URI |
+| [python-wide-integer](bugs/python-values/python-wide-integer.md) | Python could not send an integer that it had received |
+| [reply-before-interceptor-exit](bugs/python-values/reply-before-interceptor-exit.md) | A Python call was confirmed before its interceptors had exited |
+| [shared-decimal-context](bugs/python-values/shared-decimal-context.md) | Python handlers shared one `decimal` context |
+| [valid-keys-refused](bugs/python-values/valid-keys-refused.md) | Python refused keys with two references to one object |
+
+### silent-giver
+
+| Entry | Symptom |
+|---|---|
+| [detach-hides-silent-giver](bugs/silent-giver/detach-hides-silent-giver.md) | `detach()` returned `Ok` for a call that the library had cancelled |
+| [early-timeout-of-silent-giver](bugs/silent-giver/early-timeout-of-silent-giver.md) | A call with a timeout of 30 s ended as `Timeout` with 5 s |
+| [paused-giver-result](bugs/silent-giver/paused-giver-result.md) | A paused giver got the early result of its cancelled handler as `Ok` |
+| [paused-giver](bugs/silent-giver/paused-giver.md) | A silent giver held up a confirmed gift |
+| [silent-giver-callback-scans](bugs/silent-giver/silent-giver-callback-scans.md) | A silent giver's queued calls held up a gift for 625 ms each, or for 30 s |
+| [silent-giver-queue](bugs/silent-giver/silent-giver-queue.md) | A gift waited 0.6 s for each queued call of its dead giver |
+
+### tercet-build
+
+| Entry | Symptom |
+|---|---|
+| [advertised-port](bugs/tercet-build/advertised-port.md) | A node with `--advertise` and no port of its own was unreachable at its first start |
+| [bazel-keepalive](bugs/tercet-build/bazel-keepalive.md) | With Bazel's execution keepalive, a long action restarted without end |
+| [brief-full-disk](bugs/tercet-build/brief-full-disk.md) | A command that failed on a nearly full disk was cached as a success |
+| [build-frozen-health](bugs/tercet-build/build-frozen-health.md) | A shard that could store nothing passed `tercet health` |
+| [build-neighbor-action](bugs/tercet-build/build-neighbor-action.md) | A truncated output was cached if another job noticed the full disk first |
+| [build-node-directory](bugs/tercet-build/build-node-directory.md) | A shard's own directory as `--shards` made its blobs unreachable |
+| [build-paused-gateway](bugs/tercet-build/build-paused-gateway.md) | A gateway that was paused while shards left and returned reported confirmed blobs as missing |
+| [build-port-collision](bugs/tercet-build/build-port-collision.md) | Two nodes of a grown cluster stored the same port |
+| [build-rollback](bugs/tercet-build/build-rollback.md) | Replaced results returned after a downgrade and a second upgrade |
+| [build-stop-all-processes](bugs/tercet-build/build-stop-all-processes.md) | `cluster` failed when all its processes got SIGTERM |
+| [cancel-after-shard-restart](bugs/tercet-build/cancel-after-shard-restart.md) | A cancelled command kept running after a failure |
+| [cluster-full-log](bugs/tercet-build/cluster-full-log.md) | `tercet-build` panicked if its standard output was on a full disk |
+| [cluster-unmounted-restart](bugs/tercet-build/cluster-unmounted-restart.md) | Under `cluster`, a shard whose disk was unmounted counted as removed |
+| [cluster-worker-kills](bugs/tercet-build/cluster-worker-kills.md) | One failed restart ended the whole cluster |
+| [command-kills-worker](bugs/tercet-build/command-kills-worker.md) | A command that kills its worker starts dozens of times |
+| [copied-file-after-kill](bugs/tercet-build/copied-file-after-kill.md) | Files that were copied into a killed shard were reported missing after its restart |
+| [corrupt-record](bugs/tercet-build/corrupt-record.md) | A damaged record was served as a successful result |
+| [cut-off-gateway](bugs/tercet-build/cut-off-gateway.md) | A gateway that was cut off from a live shard denied what that shard had confirmed |
+| [cut-scheduler](bugs/tercet-build/cut-scheduler.md) | A scheduler that reached no shard or worker failed healthy actions |
+| [directory-only-result](bugs/tercet-build/directory-only-result.md) | The action cache ignored `root_directory_digest` |
+| [discarded-attempt](bugs/tercet-build/discarded-attempt.md) | A discarded result reached the client after its scheduler was killed |
+| [drain-after-gateway](bugs/tercet-build/drain-after-gateway.md) | A paused gateway made each shard's stop take 21 s instead of 11 s |
+| [empty-uri-file](bugs/tercet-build/empty-uri-file.md) | A gateway denied confirmed blobs while a new URI file was empty |
+| [failed-disk-cache](bugs/tercet-build/failed-disk-cache.md) | One shard with a failed disk turned off the action cache |
+| [failed-replacement](bugs/tercet-build/failed-replacement.md) | A failed update deleted the confirmed result |
+| [full-cluster-growth](bugs/tercet-build/full-cluster-growth.md) | Empty shards did not repair a full cluster |
+| [full-worker-jobs](bugs/tercet-build/full-worker-jobs.md) | One node's full disk failed the cluster's actions |
+| [gateway-start-during-join](bugs/tercet-build/gateway-start-during-join.md) | A gateway that started with a new shard confirmed blobs that other gateways denied |
+| [hidden-refusal](bugs/tercet-build/hidden-refusal.md) | A command that hid a refused allocation or `fork` was cached as a success |
+| [input-properties](bugs/tercet-build/input-properties.md) | Node properties of inputs were ignored |
+| [killed-supervisor](bugs/tercet-build/killed-supervisor.md) | A killed supervisor left its command's processes |
+| [large-neighbors](bugs/tercet-build/large-neighbors.md) | Actions that fitted on every worker, but not together, failed |
+| [long-input-paths](bugs/tercet-build/long-input-paths.md) | 48,000 inputs with long paths were refused |
+| [long-job-without-scheduler](bugs/tercet-build/long-job-without-scheduler.md) | A job's result was abandoned 31 s after the last scheduler died |
+| [lost-shard](bugs/tercet-build/lost-shard.md) | Inputs on a lost shard gave `UNAVAILABLE` after 158 s |
+| [merged-directories](bugs/tercet-build/merged-directories.md) | Removing one of a list's directories stopped a gateway's writes |
+| [missing-during-restart](bugs/tercet-build/missing-during-restart.md) | Confirmed blobs were reported missing while a shard restarted |
+| [obsolete-scans](bugs/tercet-build/obsolete-scans.md) | Scans for earlier lists piled up |
+| [output-beyond-full-shards](bugs/tercet-build/output-beyond-full-shards.md) | Actions failed in a large full cluster although empty shards had joined |
+| [output-type](bugs/tercet-build/output-type.md) | An output of the wrong type was cached |
+| [oversized-action](bugs/tercet-build/oversized-action.md) | An action that overflowed a disk ran 123 times |
+| [oversized-output](bugs/tercet-build/oversized-output.md) | An output that fitted no shard ran its command 16 times |
+| [oversized-upload](bugs/tercet-build/oversized-upload.md) | Uploads that fitted nowhere made small uploads fail |
+| [pause-during-disk-probe](bugs/tercet-build/pause-during-disk-probe.md) | A worker took its own pause for a stalled disk, and a test's faults could precede a redemption |
+| [paused-worker-job](bugs/tercet-build/paused-worker-job.md) | A paused worker abandoned a job for which a client waited |
+| [python-worker-timeout](bugs/tercet-build/python-worker-timeout.md) | The Python example worker reported a timeout with an unknown variant |
+| [rejoined-shard](bugs/tercet-build/rejoined-shard.md) | Confirmed outputs were `NOT_FOUND` when a removed shard was listed again |
+| [reopened-log](bugs/tercet-build/reopened-log.md) | Writing to `/dev/stderr` truncated the log of a command |
+| [restore-in-place](bugs/tercet-build/restore-in-place.md) | A replaced result returned after all shards were restored over their directories |
+| [restored-inode](bugs/tercet-build/restored-inode.md) | A restore returned replaced results on a file system without creation times |
+| [restored-result](bugs/tercet-build/restored-result.md) | A replaced action result returned when every shard was restored |
+| [resumed-gateway](bugs/tercet-build/resumed-gateway.md) | A gateway that resumed from a pause searched with its old list |
+| [rolling-restart](bugs/tercet-build/rolling-restart.md) | A rolling restart of shards failed every search for a new blob |
+| [search-asks-every-shard](bugs/tercet-build/search-asks-every-shard.md) | Every miss asked every shard, and one shard that was down failed them all |
+| [second-outage](bugs/tercet-build/second-outage.md) | A long action got no retry at its second outage |
+| [shard-memory](bugs/tercet-build/shard-memory.md) | A shard kept the output lists of finished jobs |
+| [shard-outage](bugs/tercet-build/shard-outage.md) | A build fails while one shard is down |
+| [sibling-group](bugs/tercet-build/sibling-group.md) | Another service's limit kept a worker's results out of the cache |
+| [skip-cache-old-result](bugs/tercet-build/skip-cache-old-result.md) | A result that was not cached left the old one after `skip_cache_lookup` |
+| [slow-list](bugs/tercet-build/slow-list.md) | A gateway whose list takes over 2 s to read confirms no write |
+| [space-wait](bugs/tercet-build/space-wait.md) | A job that waited for space failed or starved, although a worker had room |
+| [staggered-join](bugs/tercet-build/staggered-join.md) | Lists that were changed 1.8 s apart made confirmed blobs missing |
+| [stale-result](bugs/tercet-build/stale-result.md) | A replaced action result returned when shards joined |
+| [stale-stored-inventory](bugs/tercet-build/stale-stored-inventory.md) | A gateway that started while a shard was down missed its latest misplaced files |
+| [stalled-reads](bugs/tercet-build/stalled-reads.md) | A shard whose reads stalled stayed `serving` |
+| [stalled-shard-threads](bugs/tercet-build/stalled-shard-threads.md) | A stalled shard with 512 blocked writes answered nothing |
+| [stalled-shard](bugs/tercet-build/stalled-shard.md) | A shard whose disk stalled during uploads stopped answering searches |
+| [stalled-worker-queue](bugs/tercet-build/stalled-worker-queue.md) | Jobs left a worker with a stalled disk at four every 15 s |
+| [text-file-busy](bugs/tercet-build/text-file-busy.md) | A tool failed with "Text file busy", and its empty output was cached |
+| [timeout-after-pause](bugs/tercet-build/timeout-after-pause.md) | A command that ended in time was reported as timed out |
+| [timeout-own-group](bugs/tercet-build/timeout-own-group.md) | A command with its own process group escaped its timeout |
+| [truncated-input](bugs/tercet-build/truncated-input.md) | A command ran with an emptied input |
+| [unmounted-shard](bugs/tercet-build/unmounted-shard.md) | A shard whose disk was unmounted denied its blobs, and confirmed new ones that vanished |
+| [unreadable-blob](bugs/tercet-build/unreadable-blob.md) | A blob that the disk could not read stayed present |
+| [unstarted-command](bugs/tercet-build/unstarted-command.md) | Workers that were briefly short of descriptors failed healthy actions |
+| [wide-jobs](bugs/tercet-build/wide-jobs.md) | Actions with many inputs failed instead of waiting |
+
+### timeouts
+
+| Entry | Symptom |
+|---|---|
+| [command-slow-pipe](bugs/timeouts/command-slow-pipe.md) | `tercet call \| reader` timed out while the reader made progress |
+| [command-small-timeouts](bugs/timeouts/command-small-timeouts.md) | `--then` timed out beside a flowing upload, `--recipient` printed an expired certificate, and `ping` failed for a live host |
+| [delayed-lazy-gift](bugs/timeouts/delayed-lazy-gift.md) | A delayed lazy gift expired, and a pipelined one was not lazy |
+| [detached-behind-upload](bugs/timeouts/detached-behind-upload.md) | A detached call was discarded while the call ahead was within its deadline |
+| [detached-call-starts-cancelled](bugs/timeouts/detached-call-starts-cancelled.md) | A detached call started with a cancelled `Context` |
+| [early-deadline](bugs/timeouts/early-deadline.md) | A handler saw an earlier deadline than its caller set |
+| [expired-call-on-tcp](bugs/timeouts/expired-call-on-tcp.md) | Without UDP, a paused host started expired calls |
+| [expired-large-call](bugs/timeouts/expired-large-call.md) | A paused host started a large call after its deadline |
+| [expired-stream-call](bugs/timeouts/expired-stream-call.md) | A call with a stream started long after its timeout |
+| [expired-unsent-call](bugs/timeouts/expired-unsent-call.md) | A call that expired unsent before a gift ran late |
+| [joined-relay](bugs/timeouts/joined-relay.md) | A Python relay of two streams timed out while its reader made progress |
+| [late-nested-stream](bugs/timeouts/late-nested-stream.md) | The stream of a late nested call keeps a short timeout |
+| [lazy-gift-of-slow-promise](bugs/timeouts/lazy-gift-of-slow-promise.md) | The unused lazy gift of a promise fails if the promise takes over 10 s (open) |
+| [many-streams](bugs/timeouts/many-streams.md) | Streams timed out while they waited for each other on a slow link |
+| [nested-deadline](bugs/timeouts/nested-deadline.md) | A nested call kept its old deadline |
+| [ok-with-failed-pipeline](bugs/timeouts/ok-with-failed-pipeline.md) | A call returned `Ok` although its pipeline had failed |
+| [paced-relay](bugs/timeouts/paced-relay.md) | A relay that produced slowly timed out upstream |
+| [partial-result-at-deadline](bugs/timeouts/partial-result-at-deadline.md) | A handler that stops at its deadline can return its partial result as `Ok` |
+| [pipeline-of-waiting-call](bugs/timeouts/pipeline-of-waiting-call.md) | Detached calls on a pipelined reference were discarded while its call still waited |
+| [queued-in-partition](bugs/timeouts/queued-in-partition.md) | A partition of 25 s failed queued downloads |
+| [relayed-messages](bugs/timeouts/relayed-messages.md) | A relayed stream timed out upstream while its final reader made progress |
+| [replaced-download](bugs/timeouts/replaced-download.md) | A queued download timed out if it directly replaced another one |
+| [skipped-call-of-slow-clock](bugs/timeouts/skipped-call-of-slow-clock.md) | A paused host dropped a call before its deadline, and ran the next |
+| [stall-bound-in-one-way-partition](bugs/timeouts/stall-bound-in-one-way-partition.md) | The simulator reported a late timeout in a one-way partition |
+| [suspended-timeout](bugs/timeouts/suspended-timeout.md) | A call outlasted its timeout while another transfer of its session was queued |
+| [timeout-behind-parked-upload](bugs/timeouts/timeout-behind-parked-upload.md) | An unsent transfer never timed out behind a parked upload |
+| [timeout-despite-progress](bugs/timeouts/timeout-despite-progress.md) | `--timeout` ended a call that made progress |
+| [unsent-detached-upload](bugs/timeouts/unsent-detached-upload.md) | A detached upload lost its stream before its handler started |
+| [uploads-at-paused-host](bugs/timeouts/uploads-at-paused-host.md) | A host that resumed from a pause timed out the detached uploads of healthy callers |
+
+### transfer-scheduler
+
+| Entry | Symptom |
+|---|---|
+| [foreign-loss](bugs/transfer-scheduler/foreign-loss.md) | Transfers got a few percent of a link that other flows overflowed |
+| [near-peer](bugs/transfer-scheduler/near-peer.md) | One nearby peer failed 84% of the handoffs of distant peers |
+| [oldest-flow](bugs/transfer-scheduler/oldest-flow.md) | A series of short transfers kept the share of the oldest one |
+| [one-way-uploaders](bugs/transfer-scheduler/one-way-uploaders.md) | Peers that received nothing took the transfer grants of healthy ones |
+| [quiet-pipe](bugs/transfer-scheduler/quiet-pipe.md) | One idle pipe stopped every other stream of its session |
+| [rate-without-answers](bugs/transfer-scheduler/rate-without-answers.md) | Peers that stopped during their transfers sank the node's rate |
+| [remote-bottleneck](bugs/transfer-scheduler/remote-bottleneck.md) | Many peers behind one slow or lossy path delay the transfers of the others (open) |
+| [reordering](bugs/transfer-scheduler/reordering.md) | Reordering without loss failed 97% of the handoffs behind large calls |
+| [short-pauses](bugs/transfer-scheduler/short-pauses.md) | Pauses, varying delay or foreign loss held the transfer rate down until gifts timed out |
+| [slow-peers](bugs/transfer-scheduler/slow-peers.md) | Slow peers delayed the first transfer of a fast one |
+| [slow-session](bugs/transfer-scheduler/slow-session.md) | Gifts behind large calls timed out on a slow, distant link (partly open) |
+| [standing-queue](bugs/transfer-scheduler/standing-queue.md) | Stampedes delayed a light client, or overflowed a short queue |
+| [starved-by-messages](bugs/transfer-scheduler/starved-by-messages.md) | Pipelined calls starved a stream of their session |
+| [starved-stream](bugs/transfer-scheduler/starved-stream.md) | Large results starved the streams of their session |
+| [two-way-stampede](bugs/transfer-scheduler/two-way-stampede.md) | A stampede in both directions can leave the link idle too often (open) |
+| [varying-delay-rate](bugs/transfer-scheduler/varying-delay-rate.md) | On a link whose delay varies, outgoing transfers got less than before |

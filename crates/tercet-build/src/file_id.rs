@@ -27,7 +27,10 @@ fn compute_file_id(file: &File, inode: u64, creation_time: Option<SystemTime>, n
 }
 
 /// Returns a hash of the handle that an NFS server would give out for `file`. It includes the inode's generation.
-#[expect(unsafe_code, reason = "no safe wrapper; a restart would empty the cache, see journal/bug-restored-inode.md")]
+#[expect(
+    unsafe_code,
+    reason = "no safe wrapper; a restart would empty the cache, see journal/bugs/tercet-build/restored-inode.md"
+)]
 fn hash_file_handle(file: &File) -> Option<u64> {
     /// The kernel's `struct file_handle`.
     #[repr(C)]

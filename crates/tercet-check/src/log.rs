@@ -66,7 +66,10 @@ impl LogWriter {
     }
 }
 
-#[expect(unsafe_code, reason = "93 ns a record against 1,244 ns with write(2); see journal/history-checking.md")]
+#[expect(
+    unsafe_code,
+    reason = "93 ns a record against 1,244 ns with write(2); see journal/decisions/testing/history-checking.md"
+)]
 fn append_chunk(file: &mut File) -> io::Result<MmapMut> {
     static ZEROS: [u8; CHUNK_BYTES] = [0; CHUNK_BYTES];
     let offset = file.stream_position()?;

@@ -141,7 +141,7 @@ pub enum Paths {
     #[default]
     Auto,
     /// TCP alone. It saves the fallback delay where UDP is known to be blocked, but costs a round
-    /// trip and a connection for each active peer (`journal/tcp-or-datagrams.md`).
+    /// trip and a connection for each active peer (`journal/decisions/transport/tcp-or-datagrams.md`).
     TcpOnly,
 }
 

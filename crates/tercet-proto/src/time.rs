@@ -7,7 +7,8 @@ use std::ops::{Add, Sub};
 use std::time::Duration;
 
 /// `None` of an `Option<Time>` takes the place of this reading, which is after 438 years. It must be neither the earliest nor
-/// the latest, or Rust 1.95 can miscompile `min` or `max` in `Option::map` (`journal/bug-miscompiled-deadline.md`).
+/// the latest, or Rust 1.95 can miscompile `min` or `max` in `Option::map`
+/// (`journal/bugs/client-helpers/miscompiled-deadline.md`).
 const UNUSED_NANOS: u64 = 3 << 62;
 
 /// A reading of one node's monotonic clock. Arithmetic saturates.

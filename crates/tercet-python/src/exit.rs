@@ -62,7 +62,7 @@ fn park_forever() {
 
 /// Calls `function`, which may block beyond `EXIT_TIMEOUT`. If the interpreter ends the thread in it, the unwinding
 /// parks the thread in this frame. PyO3 does the same when it takes the GIL, but declares that calls do not unwind.
-#[expect(unsafe_code, reason = "the process aborts otherwise; see journal/bug-exit-abort.md")]
+#[expect(unsafe_code, reason = "the process aborts otherwise; see journal/bugs/python-lifecycle/exit-abort.md")]
 pub fn call_python<'py>(
     function: &Bound<'py, PyAny>,
     arguments: impl IntoPyObject<'py, Output = Bound<'py, PyTuple>, Error: Into<PyErr>>,

@@ -26,7 +26,7 @@ extern "C" fn count_interrupt(signal: c_int) {
 /// Puts `count_interrupt` in front of Python's handlers, until the next `signal.signal`. The GIL excludes that call.
 #[expect(
     unsafe_code,
-    reason = "no library can count a signal beside Python; see journal/bug-python-interrupted-upload.md"
+    reason = "no library can count a signal beside Python; see journal/bugs/python-streams/python-interrupted-upload.md"
 )]
 pub fn install_handler(_py: Python<'_>) {
     for signal in SIGNALS {

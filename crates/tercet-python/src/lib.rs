@@ -31,7 +31,7 @@ mod upstream;
 mod value;
 
 /// glibc returns each large buffer to the kernel, which costs about 1,800 page faults for a call of 1 MiB
-/// (`journal/python-bindings.md`).
+/// (`journal/decisions/applications/python-bindings.md`).
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -140,8 +140,9 @@ impl Request {
 
     /// Records a refusal and raises `NotExecutedError`, unless the method may start now.
     fn check_start(&self) -> PyResult<()> {
-        // In an overload every call would start just before its deadline, and miss it (`journal/python-start-check.md`).
-        // The wait bounds the requirement, so that an idle host refuses nothing.
+        // In an overload every call would start just before its deadline, and miss it
+        // (`journal/decisions/applications/python-start-check.md`). The wait bounds the requirement, so that an idle
+        // host refuses nothing.
         let min_time_remaining = (2 * *self.mean_duration.lock() + REPLY_MARGIN).min(self.queued_at.elapsed());
         self.context.get()?.check_start(min_time_remaining).map_err(|error| {
             let exception = NotExecutedError::new_err(error.to_string());

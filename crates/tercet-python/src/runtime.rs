@@ -8,7 +8,8 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::fork::ProcessLocal;
 
-/// Python code runs on one core at a time, so more threads would only add wake-ups (`journal/python-threads.md`).
+/// Python code runs on one core at a time, so more threads would only add wake-ups
+/// (`journal/decisions/applications/python-threads.md`).
 const WORKER_THREAD_COUNT: usize = 1;
 
 /// Returns the runtime of this process. A forked child has none of its parent's threads, so it gets a new one.

@@ -46,7 +46,7 @@ fn stampede_fills_the_link_without_a_collapse() {
     });
 }
 
-/// A known issue (`journal/bug-two-way-stampede.md`).
+/// A known issue (`journal/bugs/transfer-scheduler/two-way-stampede.md`).
 #[test]
 #[should_panic(expected = "collapse: the transfers took")]
 fn stampede_in_both_directions_keeps_the_link_busy() {

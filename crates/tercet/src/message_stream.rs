@@ -1,4 +1,4 @@
-//! Streams of typed messages, framed on a byte stream (`journal/message-streams.md`).
+//! Streams of typed messages, framed on a byte stream (`journal/decisions/applications/message-streams.md`).
 //!
 //! A frame is a kind byte, a 32-bit big-endian length, and a payload of that length.
 

@@ -1,6 +1,6 @@
 //! Which shards can hold a key: its candidates, and those that have reported a misplaced file with its fingerprint.
 //!
-//! `journal/bug-search-asks-every-shard.md` shows that these include every shard with a confirmed file.
+//! `journal/bugs/tercet-build/search-asks-every-shard.md` shows that these include every shard with a confirmed file.
 
 use std::{
     collections::{BTreeSet, HashMap},

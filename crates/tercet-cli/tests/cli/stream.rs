@@ -99,7 +99,7 @@ fn start_the_timeout_of_the_second_call_after_the_upload_of_the_first() {
     fixture.call_service(&command).expect_failure(5, "--then");
 }
 
-/// A known issue (`journal/bug-command-small-timeouts.md`).
+/// A known issue (`journal/bugs/timeouts/command-small-timeouts.md`).
 #[test]
 #[should_panic(expected = "no progress within the call timeout")]
 fn keep_a_second_call_that_waits_for_the_upload_of_the_first() {

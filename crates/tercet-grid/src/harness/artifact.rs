@@ -18,7 +18,7 @@ pub const DIGEST_BYTES: usize = size_of::<u64>();
 /// Returns `length` incompressible bytes that depend only on `seed`.
 ///
 /// The compiler vectorizes these independent xorshift generators. A scalar one is five times slower, and would hide
-/// the cost of the transport in bulk measurements (`journal/fault-workloads.md`).
+/// the cost of the transport in bulk measurements (`journal/decisions/testing/fault-workloads.md`).
 pub fn generate_bytes(seed: u64, length: usize) -> Vec<u8> {
     let mut states: [u64; 16] = SmallRng::seed_from_u64(seed).random();
     let block_count = (length + DIGEST_BYTES).div_ceil(size_of_val(&states));

@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// From this many nodes on one machine, workers get a lower priority. A busy machine would otherwise give a hot shard
-/// no more of a core than any worker (`journal/shared-cores.md`).
+/// no more of a core than any worker (`journal/measurements/shared-cores.md`).
 const MIN_NODES_FOR_WORKER_NICENESS: usize = 1000;
 const WORKER_NICENESS: i32 = 5;
 

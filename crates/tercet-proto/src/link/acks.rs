@@ -1,9 +1,9 @@
 //! When acknowledgements and pongs need a packet of their own, and on which path.
 //!
-//! A caller can acknowledge a reply with its next call (`journal/deferred-acks.md`). The last datagram of a reply carries
-//! the acknowledgement of the call and a `DeferAck` frame. If that datagram is lost, the caller retransmits, and the
-//! duplicate makes the host retransmit. If an earlier one is lost, the caller reports a gap. The host therefore needs no
-//! short timer, and no prompt acknowledgement.
+//! A caller can acknowledge a reply with its next call (`journal/decisions/transport/deferred-acks.md`). The last
+//! datagram of a reply carries the acknowledgement of the call and a `DeferAck` frame. If that datagram is lost, the
+//! caller retransmits, and the duplicate makes the host retransmit. If an earlier one is lost, the caller reports a
+//! gap. The host therefore needs no short timer, and no prompt acknowledgement.
 
 use std::time::Duration;
 

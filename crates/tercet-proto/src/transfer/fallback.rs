@@ -1,4 +1,5 @@
-//! The rate for as long as the signs of congestion do not respond to it (`journal/bug-short-pauses.md`).
+//! The rate for as long as the signs of congestion do not respond to it
+//! (`journal/bugs/transfer-scheduler/short-pauses.md`).
 //!
 //! If delay, loss or pauses last, the node first sends well below its throughput. If they remain, they are not due to its own
 //! queue, and only the throughput is evidence. As in BBR, the lowest rate then cycles around the highest recent throughput,

@@ -1,4 +1,4 @@
-//! The scheduling of a node's own network link (`journal/transfer-scheduler.md`).
+//! The scheduling of a node's own network link (`journal/decisions/streams/transfer-scheduler.md`).
 //!
 //! A sender asks its [`TransferScheduler`] before it writes bytes of a stream or large payload, and a receiver before it
 //! grants credit for them. The rate therefore covers both paths, and a queued transfer has no backlog that needs a

@@ -251,7 +251,7 @@ fn calls_pass_streams_on_a_long_path_with_a_short_queue() {
     load.update_peers(|_, link| link.latency *= 30).assert_success(14.0);
 }
 
-/// See `journal/bug-slow-session.md`.
+/// See `journal/bugs/transfer-scheduler/slow-session.md`.
 #[test]
 #[should_panic(expected = "expected no error")]
 fn calls_leave_a_connection_that_stays_slow() {
@@ -371,7 +371,7 @@ fn assert_fast_peers_are_prompt(
     result.expect("slow peers have delayed fast ones").unwrap();
 }
 
-/// See `journal/bug-remote-bottleneck.md`.
+/// See `journal/bugs/transfer-scheduler/remote-bottleneck.md`.
 #[test]
 #[should_panic(expected = "slow peers have delayed fast ones")]
 fn long_transfer_to_a_fast_peer_passes_those_to_a_slow_site() {
@@ -382,7 +382,8 @@ fn long_transfer_to_a_fast_peer_passes_those_to_a_slow_site() {
     });
 }
 
-/// See `journal/bug-remote-bottleneck.md`. The simulated TCP has no random loss, so a small window stands for it.
+/// See `journal/bugs/transfer-scheduler/remote-bottleneck.md`. The simulated TCP has no random loss, so a small window
+/// stands for it.
 #[test]
 #[should_panic(expected = "slow peers have delayed fast ones")]
 fn transfers_to_healthy_peers_pass_those_on_a_lossy_path() {

@@ -1,4 +1,5 @@
-//! Delivers the endpoint's events, and runs handlers and destructors (`journal/blocked-handlers.md`).
+//! Delivers the endpoint's events, and runs handlers and destructors
+//! (`journal/decisions/scheduling/blocked-handlers.md`).
 //!
 //! A dispatcher takes one piece of work at a time and holds nothing else while user code runs. If that code blocks,
 //! another dispatcher can therefore do everything else.
@@ -231,7 +232,7 @@ impl Dispatcher {
 }
 
 /// Lets the calls behind the request `id` start. A thread outside the runtime dispatches the next ready call itself,
-/// which saves a round trip to the driver (`journal/python-start-check.md`).
+/// which saves a round trip to the driver (`journal/decisions/applications/python-start-check.md`).
 pub(crate) fn unblock_queue(node: &Node, id: RequestId) {
     let shared = node.shared();
     let has_ready_request = {

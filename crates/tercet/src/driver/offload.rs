@@ -1,4 +1,5 @@
-//! Shares a burst of handshake jobs, and the sends during it, with threads of the blocking pool (`journal/wide-messages.md`).
+//! Shares a burst of handshake jobs, and the sends during it, with threads of the blocking pool
+//! (`journal/decisions/scheduling/wide-messages.md`).
 //!
 //! The threads never lock the partition, so a session's memory stays with the driver. Nothing waits for a thread to start,
 //! because the driver takes from the same queue.
@@ -20,7 +21,7 @@ use super::platform::DatagramSocket;
 use crate::shared::Shared;
 
 /// The jobs of one iteration, for the driver and for each thread. Each later stage of their handshakes then runs with warm
-/// caches (`journal/handshake-batches.md`).
+/// caches (`journal/decisions/transport/handshake-batches.md`).
 const MAX_JOB_COUNT: usize = 32;
 /// A thread starts if this many jobs wait for it, for the driver and for each running thread.
 const JOBS_PER_THREAD: usize = 4;

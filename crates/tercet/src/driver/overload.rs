@@ -1,4 +1,4 @@
-//! Decides which calls an overloaded partition refuses (`journal/overload.md`).
+//! Decides which calls an overloaded partition refuses (`journal/decisions/scheduling/overload.md`).
 //!
 //! The endpoint shares time equally between sessions, but with many of them every call waits for its turn. Only the
 //! calls of those that ask for more than their share are refused.

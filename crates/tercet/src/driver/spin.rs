@@ -1,4 +1,4 @@
-//! Decides when an idle driver polls instead of sleeping (`journal/spinning.md`).
+//! Decides when an idle driver polls instead of sleeping (`journal/decisions/scheduling/spinning.md`).
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Ends calls on time in a process that lacks CPU time (`journal/bug-late-timeouts.md`).
+//! Ends calls on time in a process that lacks CPU time (`journal/bugs/driver-starvation/late-timeouts.md`).
 //!
 //! A timeout normally needs a turn of the driver and then one of the calling task. While those are slow, each awaited
 //! call has a timer of its own. That is not the rule, since it costs time, and since after a pause the driver must first

@@ -1,4 +1,4 @@
-//! Decides when a busy driver lets the other tasks of its thread run (`journal/late-timeouts.md`).
+//! Decides when a busy driver lets the other tasks of its thread run (`journal/decisions/handoffs/late-timeouts.md`).
 //!
 //! A pass over a long run queue delays every timeout and send, so an iteration waits for at most one such pass.
 

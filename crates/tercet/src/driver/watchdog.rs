@@ -1,4 +1,5 @@
-//! Detects, from a thread outside the runtime, that user code has blocked a driver (`journal/blocked-handlers.md`).
+//! Detects, from a thread outside the runtime, that user code has blocked a driver
+//! (`journal/decisions/scheduling/blocked-handlers.md`).
 //!
 //! A task cannot do that: while one worker thread is blocked and the others are parked, tokio polls no timer or socket.
 

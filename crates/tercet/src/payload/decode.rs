@@ -330,7 +330,7 @@ impl<'a> Decoder<'a> {
         }
     }
 
-    /// `from_utf8` is slow for text as short as a field name (`journal/message-streams.md`).
+    /// `from_utf8` is slow for text as short as a field name (`journal/decisions/applications/message-streams.md`).
     #[inline]
     #[expect(unsafe_code)]
     fn parse_text(&self, range: Range<usize>) -> Result<&str> {

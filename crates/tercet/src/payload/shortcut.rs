@@ -1,7 +1,7 @@
 //! Recognizes the visitor of a known type, so that the decoder can build that value in one step.
 //!
 //! Serde would fill a `Vec<u8>` one element at a time, and copy a `Bytes` that can share the payload's buffer.
-//! `journal/payload-codec.md` has the measurements.
+//! `journal/decisions/applications/payload-codec.md` has the measurements.
 
 use std::any::TypeId;
 use std::mem::ManuallyDrop;

@@ -312,7 +312,7 @@ impl Spawner for Mutex<Option<ThreadBlocker>> {
     }
 }
 
-/// A known bug (`journal/bug-objects-at-shutdown.md`).
+/// A known bug (`journal/bugs/certificates-drain/objects-at-shutdown.md`).
 #[tokio::test]
 #[should_panic(expected = "the shutdown has ended before the drop of a spawned task")]
 async fn shutdown_of_a_node_on_its_own_thread_drops_the_tasks_that_handlers_have_spawned() {
@@ -454,7 +454,7 @@ fn polling_driver_lets_a_paused_clock_advance() {
     assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(()));
 }
 
-/// A known bug (`journal/bug-starved-run-queue.md`).
+/// A known bug (`journal/bugs/driver-starvation/starved-run-queue.md`).
 #[tokio::test]
 #[should_panic(expected = "the call timed out although its reply had arrived")]
 async fn computing_caller_gets_the_reply_that_arrived_before_its_timeout() {

@@ -1,4 +1,4 @@
-//! Limits the calls to an overloaded host to slightly more than it serves (`journal/overload.md`).
+//! Limits the calls to an overloaded host to slightly more than it serves (`journal/decisions/scheduling/overload.md`).
 //!
 //! A refusal costs a host about as much as a cheap call, so only its callers can keep its goodput level.
 

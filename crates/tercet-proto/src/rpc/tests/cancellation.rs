@@ -459,7 +459,7 @@ fn end_the_calls_beside_detached_ones_on_the_callbacks_of_a_silent_giver_at_once
     }
 }
 
-/// A known bug (`journal/bug-silent-giver-callback-scans.md`).
+/// A known bug (`journal/bugs/silent-giver/silent-giver-callback-scans.md`).
 #[test]
 #[should_panic(expected = "the handler still waits to write")]
 fn fail_only_the_detached_uploads_to_a_silent_giver_whose_handler_is_cancelled() {

@@ -363,7 +363,7 @@ fn drop_the_object_of_a_dead_holder_within_the_lease_and_one_ttl_whenever_it_res
     }
 }
 
-/// A known limit (`journal/bug-certificate-of-cut-giver.md`).
+/// A known limit (`journal/bugs/certificates-drain/certificate-of-cut-giver.md`).
 #[test]
 #[should_panic(expected = "Failed(InvalidCertificate)")]
 fn honor_a_certificate_from_a_partition_for_an_object_that_only_its_giver_held() {

@@ -139,14 +139,14 @@ fn complete_the_freed_arguments_of_a_suspect_caller_in_the_reserve() {
     assert!(starts_awaited_call_after_silence(MAX_BYTES / 8 * 7));
 }
 
-/// A known issue (`journal/bug-paused-peer-of-full-node.md`).
+/// A known issue (`journal/bugs/payload-memory/paused-peer-of-full-node.md`).
 #[test]
 #[should_panic(expected = "the call was refused")]
 fn complete_the_freed_arguments_of_a_suspect_caller_without_a_reserve() {
     assert!(starts_awaited_call_after_silence(MAX_BYTES), "the call was refused");
 }
 
-/// A known issue (`journal/bug-paused-peer-of-full-node.md`).
+/// A known issue (`journal/bugs/payload-memory/paused-peer-of-full-node.md`).
 #[test]
 #[should_panic(expected = "the silent caller keeps the memory")]
 fn serve_a_healthy_caller_beside_the_detached_call_of_a_silent_one() {
@@ -160,7 +160,7 @@ fn serve_a_healthy_caller_beside_the_detached_call_of_a_silent_one() {
     assert!(!network.requests[HOST].is_empty(), "the silent caller keeps the memory");
 }
 
-/// A known issue (`journal/bug-paused-peer-of-full-node.md`).
+/// A known issue (`journal/bugs/payload-memory/paused-peer-of-full-node.md`).
 #[test]
 #[should_panic(expected = "the host exceeds max_buffered_bytes")]
 fn keep_a_payload_within_the_limit_that_uses_withdrawn_credit() {

@@ -181,7 +181,7 @@ fn assert_timeout_before_timers(network: &mut Network, id: CallId) {
     assert!(is_timeout, "the outcome is {outcome:?}");
 }
 
-/// A known issue (`journal/bug-partial-result-at-deadline.md`).
+/// A known issue (`journal/bugs/timeouts/partial-result-at-deadline.md`).
 #[test]
 #[should_panic(expected = "the outcome is Some(Ok(()))")]
 fn report_no_result_of_a_handler_that_returns_at_its_deadline() {
@@ -194,7 +194,7 @@ fn report_no_result_of_a_handler_that_returns_at_its_deadline() {
     assert_timeout_before_timers(&mut network, id);
 }
 
-/// A known issue (`journal/bug-pipeline-of-ended-session.md`).
+/// A known issue (`journal/bugs/call-state/pipeline-of-ended-session.md`).
 #[test]
 #[should_panic(expected = "is_session_ended=true")]
 fn run_the_detached_pipeline_of_a_caller_whose_session_has_ended() {

@@ -410,7 +410,7 @@ fn start_no_handshake_for_the_unused_lazy_gift_of_a_promise() {
     assert!(network.take_request(CALLEE).is_some());
 }
 
-/// A known issue (`journal/bug-lazy-gift-of-slow-promise.md`).
+/// A known issue (`journal/bugs/timeouts/lazy-gift-of-slow-promise.md`).
 #[test]
 #[should_panic(expected = "HandoffTimeout")]
 fn keep_the_unused_lazy_gift_of_a_promise_that_outlasts_the_handoff_timeout() {

@@ -126,7 +126,7 @@ fn discard_the_results_of_a_caller_that_receives_nothing_only_if_memory_is_short
     }
 }
 
-/// A known bug (`journal/bug-one-way-callers-memory.md`).
+/// A known bug (`journal/bugs/payload-memory/one-way-callers-memory.md`).
 #[test]
 #[should_panic(expected = "the results exceed max_buffered_bytes")]
 fn keep_the_first_results_of_all_sessions_within_the_limit() {
@@ -211,7 +211,7 @@ fn keep_the_queued_calls_of_a_suspect_caller_until_it_has_read_its_results() {
     assert_eq!(result_sizes.map(|result_bytes| count_results_after_partition(1024 * MIB, result_bytes)), [20; 5]);
 }
 
-/// A known bug (`journal/bug-suspect-callers-queue.md`).
+/// A known bug (`journal/bugs/payload-memory/suspect-callers-queue.md`).
 #[test]
 #[should_panic(expected = "the host ran the queued calls and discarded their results")]
 fn keep_the_queued_calls_of_a_suspect_caller_when_memory_is_short() {
@@ -242,7 +242,7 @@ fn is_detached_call_started_after_kill(result_bytes: usize) -> bool {
     is_started
 }
 
-/// A known bug (`journal/bug-suspect-callers-queue.md`).
+/// A known bug (`journal/bugs/payload-memory/suspect-callers-queue.md`).
 #[test]
 #[should_panic(expected = "the host discarded the detached call behind large results")]
 fn start_the_detached_call_of_a_killed_caller_behind_large_results() {

@@ -59,7 +59,7 @@ fn copy_other_frames_into_only_a_few_certificates_of_a_burst() {
     assert!((10_000..200_000).contains(&byte_count), "the wormholes have {byte_count} bytes");
 }
 
-/// A known limit (`journal/bug-wormhole-before-later-call.md`).
+/// A known limit (`journal/bugs/certificates-drain/wormhole-before-later-call.md`).
 #[test]
 #[should_panic(expected = "only 8 certificates carry their calls")]
 fn carry_the_calls_between_many_gifts_behind_other_frames() {

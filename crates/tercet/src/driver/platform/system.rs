@@ -73,7 +73,7 @@ impl Platform for System {
         Entropy::system()
     }
 
-    /// By itself, glibc returns only the end of its heap (`journal/stampede-transfers.md`).
+    /// By itself, glibc returns only the end of its heap (`journal/decisions/streams/stampede-transfers.md`).
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     #[expect(unsafe_code)]
     fn trim_heap(&self) {
