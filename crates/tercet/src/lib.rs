@@ -147,7 +147,7 @@ pub use tercet_proto::{
 };
 pub use value::Value;
 
-/// Returns the release and its [`PROTOCOL_VERSION`] for a program's `--version`, such as `0.3.0 (protocol 5)`.
+/// Returns the release and its [`PROTOCOL_VERSION`] for a program's `--version`, such as `0.4.0 (protocol 5)`.
 pub fn format_version() -> String {
     format!("{} (protocol {PROTOCOL_VERSION})", env!("CARGO_PKG_VERSION"))
 }
