@@ -117,6 +117,11 @@ impl ReferenceHistory {
         self.state.lock().has_failed
     }
 
+    /// Returns whether a call has returned a result.
+    pub fn has_result(&self) -> bool {
+        self.state.lock().latest_reply.is_some()
+    }
+
     /// Logs the cause of the reference's first failure, which the history does not store.
     fn log_failure(&self, error: &dyn std::error::Error) {
         if !std::mem::replace(&mut self.state.lock().has_failed, true) {

@@ -157,6 +157,18 @@ impl Meter {
         self.append_record(&Record::ArtifactEnd { artifact: token.0, is_success, time: self.now() });
     }
 
+    /// Adds to the bytes of the blob of `Plan::stampedes[stampede]` that this node has sent, and that it has received
+    /// from outside its rack.
+    #[allow(dead_code, reason = "the nodes have no blob mode yet")]
+    pub fn record_blob_bytes(&self, stampede: u32, sent_bytes: u64, foreign_rack_bytes: u64) {
+        self.append_record(&Record::BlobBytes { stampede, sent_bytes, foreign_rack_bytes });
+    }
+
+    /// Records that a reference which had returned a result broke without a revocation.
+    pub fn record_broken_reference(&self) {
+        self.append_record(&Record::BrokenReference);
+    }
+
     /// Records a step in the life of a fresh object.
     pub fn record_object(&self, object: u64, host: NodeIndex, event: ObjectEvent) {
         self.append_record(&Record::Object { object, host, event, time: self.now() });

@@ -114,6 +114,8 @@ pub struct Gauges {
 }
 
 /// One entry of a measurement log. An operation's ID is the number of earlier operations of its type in the log.
+///
+/// Logs of earlier releases must stay readable, so a variant keeps its index and its fields.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
     Start { node: NodeIndex, time: Duration },
@@ -133,4 +135,6 @@ pub enum Record {
     Finish { time: Duration },
     FailedJob,
     ReissueEnd { failed: AssignmentStart, failure_time: Duration, is_ready: bool, time: Duration },
+    BlobBytes { stampede: u32, sent_bytes: u64, foreign_rack_bytes: u64 },
+    BrokenReference,
 }

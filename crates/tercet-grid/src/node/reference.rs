@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::FutureExt;
-use tercet::{ReferenceError, ReferenceState, Remote};
+use tercet::{Health, ReferenceError, ReferenceState, Remote};
 use tercet_check::{GiftId, NodeName};
 
 use super::{
@@ -23,6 +23,7 @@ use crate::harness::{
     system::ObjectReference,
     traffic::{self, OperationGroup},
 };
+use crate::plan::Role;
 
 pub type ScoredReference = traffic::ScoredReference<RecordedReference>;
 
@@ -142,6 +143,14 @@ impl ScoredReference {
 impl Drop for RecordedReference {
     fn drop(&mut self) {
         self.history.record_release();
+        let driver = self.history.driver;
+        if matches!(self.remote.state(), ReferenceState::Broken(error) if error != ReferenceError::Revoked)
+            && self.history.has_result()
+            && driver.role() == Role::Worker
+            && !matches!(get_node().check_health(), Health::ShuttingDown | Health::Stopped)
+        {
+            driver.meter().record_broken_reference();
+        }
     }
 }
 

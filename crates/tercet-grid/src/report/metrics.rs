@@ -73,6 +73,7 @@ impl<'a> Metrics<'a> {
             let [scored_count, affected_count] =
                 [scored, affected].map(|histogram| histogram.count_operations() as f64);
             self.set_value(format!("{name}_success"), scored.get_success_share());
+            self.set_value(format!("affected_{name}_success"), affected.get_success_share());
             self.set_value(format!("{name}_affected_share"), divide(affected_count, scored_count + affected_count));
         }
         self.set_value("all_ready_p99_rtts", divide(self.get_value("all_ready_p99"), self.get_value("round_trip_p99")));
@@ -147,6 +148,12 @@ impl<'a> Metrics<'a> {
         self.set_value("survivor_latency_ratio", divide(after.get_quantile_ms(0.5), before.get_quantile_ms(0.5)));
         let failed_job_count = self.summary.get_count(Counter::FailedJobs) as f64;
         self.set_value("failed_jobs", self.plan.workload.reissue.as_ref().map(|_| failed_job_count));
+        self.set_value("reissued_jobs", self.summary.get_count(Counter::ReissuedJobs) as f64);
+        self.set_value("broken_references", self.summary.get_count(Counter::BrokenReferences) as f64);
+        for (name, quantity) in [("affected_all_ready_p99", Quantity::AllReady), ("affected_call_p99", Quantity::Call)]
+        {
+            self.set_value(name, get_p99_ms(self.summary.get_histogram(Scope::Affected, quantity)));
+        }
         let limits = JobLimits {
             all_ready_p99_ms: self.get_limit("all_ready_p99").unwrap_or(f64::INFINITY),
             success_share: self.get_limit("handoff_success").unwrap_or(1.0),

@@ -104,6 +104,7 @@ impl<'a, 'b> Process<'a, 'b> {
         match record {
             Record::Assignment { start, time } => {
                 self.handoff_count += start.hosts.len() as u64;
+                self.scorer.summary.add_count(Counter::ReissuedJobs, (start.class == Class::Reissue).into());
                 self.score_lateness(start.class, start.scheduled, time);
                 self.assignments.insert(Assignment { start, send_time: time });
             }
@@ -149,6 +150,12 @@ impl<'a, 'b> Process<'a, 'b> {
             Record::FailedJob => self.scorer.summary.add_count(Counter::FailedJobs, 1),
             Record::ReissueEnd { failed, failure_time, is_ready, time } => {
                 self.score_reissue(failed, failure_time, is_ready.then_some(time));
+            }
+            Record::BrokenReference => self.scorer.summary.add_count(Counter::BrokenReferences, 1),
+            Record::BlobBytes { stampede, sent_bytes, foreign_rack_bytes } => {
+                let (summary, index) = (&mut self.scorer.summary, stampede as usize);
+                summary.add_count(Counter::BlobSentBytes(index, self.node), sent_bytes);
+                summary.add_count(Counter::BlobForeignRackBytes(index, self.node), foreign_rack_bytes);
             }
             Record::Probe(probe) => self.scorer.summary.probes.push(probe),
             Record::Gauges { gauges, payload_bytes, unscored_call_count, time } => {

@@ -88,6 +88,14 @@ pub enum Counter {
     LinkPackets,
     LinkDroppedPackets,
     LinkLatePackets,
+    /// Assignments that replace a failed job, over the whole run.
+    ReissuedJobs,
+    /// Over the whole run.
+    BrokenReferences,
+    /// The bytes of a stampede's blob that a node sent, by stampede index.
+    BlobSentBytes(usize, NodeIndex),
+    /// The bytes of a stampede's blob that a node received from outside its rack, by stampede index.
+    BlobForeignRackBytes(usize, NodeIndex),
 }
 
 /// Everything that the report needs to know about a set of processes, apart from their histories.

@@ -156,6 +156,7 @@ fn giver_kill_excuses_no_call_from_the_survivor_metric() {
     let report = judge_logs(&create_plan(&[]), vec![create_call_log(&calls)]);
     assert_eq!(get_metric(&report, "survivor_call_success"), Some(0.5));
     assert_eq!(get_metric(&report, "call_affected_share"), Some(0.4));
+    assert_eq!(get_metric(&report, "affected_call_success"), Some(0.5));
     assert_eq!(get_metric(&report, "call_success"), Some(2.0 / 3.0));
 }
 

@@ -26,7 +26,7 @@ pub enum LimitKind {
     Ceiling,
 }
 
-pub(super) const METRICS: [(&str, LimitKind); 29] = [
+pub(super) const METRICS: [(&str, LimitKind); 44] = [
     ("all_ready_p99", LimitKind::Latency),
     ("first_result_p99", LimitKind::Latency),
     ("call_p99", LimitKind::Latency),
@@ -56,6 +56,21 @@ pub(super) const METRICS: [(&str, LimitKind); 29] = [
     ("reclaim_s", LimitKind::Ceiling),
     ("recovery_s", LimitKind::Ceiling),
     ("survivor_latency_ratio", LimitKind::Ceiling),
+    ("affected_all_ready_p99", LimitKind::Latency),
+    ("affected_call_p99", LimitKind::Latency),
+    ("affected_handoff_success", LimitKind::Floor),
+    ("affected_call_success", LimitKind::Floor),
+    ("affected_artifact_success", LimitKind::Floor),
+    ("reissued_jobs", LimitKind::Ceiling),
+    ("broken_references", LimitKind::Ceiling),
+    ("artifact_slowdown_p50", LimitKind::Ceiling),
+    ("artifact_slowdown_p99", LimitKind::Ceiling),
+    ("stampede_link_use", LimitKind::Floor),
+    ("stampede_copy_ratio_p50", LimitKind::Ceiling),
+    ("stampede_copy_ratio_p99", LimitKind::Ceiling),
+    ("stampede_copy_ratio_max", LimitKind::Ceiling),
+    ("stampede_shard_copies", LimitKind::Ceiling),
+    ("stampede_uplink_copies", LimitKind::Ceiling),
 ];
 
 /// Returns how the metric `metric_name` is limited, or `None` if `[pass]` has no such key.
