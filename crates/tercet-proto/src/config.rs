@@ -9,6 +9,8 @@ use std::time::Duration;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::Features;
+
 pub(crate) const KIB: usize = 1 << 10;
 pub(crate) const MIB: usize = 1 << 20;
 /// The UDP payload of a jumbo frame.
@@ -131,6 +133,10 @@ define_config! {
     /// Most partitions of a listening node, each of which serves its share of the peers on one thread at a time. The
     /// node has at most one for each worker thread of its runtime. Default: 16.
     max_partitions: usize = 16, in 1..=64;
+    /// For tests and simulations: the node neither offers nor uses these features, like an earlier release.
+    #[doc(hidden)]
+    #[serde(skip)]
+    masked_features: Features = Features::empty();
 }
 
 /// The network paths that a node uses.
@@ -186,6 +192,11 @@ impl Config {
         let config: Self =
             toml::from_str(text).map_err(|error| ConfigError::Syntax(crate::redact_secrets(&error.to_string())))?;
         config.validate().map(|()| config)
+    }
+
+    /// Returns the features that the node offers.
+    pub(crate) fn get_features(&self) -> Features {
+        Features::all() - self.masked_features
     }
 
     pub(crate) fn allows_dialing(&self, address: SocketAddr) -> bool {

@@ -5,15 +5,13 @@ use std::net::{IpAddr, SocketAddr};
 use bytes::Bytes;
 
 use crate::crypto::{TAG_BYTES, Tag};
-use crate::wire::{Malformed, Wire, define_wire_enum, wire_struct};
+use crate::wire::{define_wire_enum, wire_struct};
 use crate::{ConnectionId, SessionError, SessionId, Time};
 
 /// The UDP payload that fits IPv6's minimum MTU. Larger datagrams need a probe.
 pub(crate) const BASE_DATAGRAM_BYTES: usize = 1232;
 /// An upper bound of a sealed packet without `Data`, `Ack` and `Close` frames.
 pub(crate) const MAX_CONTROL_PACKET_BYTES: usize = 91;
-/// Frames from this tag on have a length prefix, so a node can skip those that it does not know.
-const FIRST_EXTENSION_TAG: u8 = 16;
 
 define_wire_enum! {
     /// The cleartext start of a session's packet. The other tags belong to the handshake.
@@ -117,23 +115,12 @@ define_wire_enum! {
         12 => LinkCount(log2: u8),
         /// The sender schedules its incoming transfers, so new ones must wait for credit. It lasts as `Connection` does.
         14 => Congested,
+        _ => Unknown,
     }
 }
 
 /// An upper bound of an encoded `Data` or `Ack` frame, without the data.
 pub(crate) const MAX_FRAME_HEADER_BYTES: usize = 31;
-
-impl Frame {
-    /// Returns `None` for an extension frame.
-    #[inline]
-    pub fn decode_or_skip(input: &mut &[u8]) -> Result<Option<Self>, Malformed> {
-        if let [FIRST_EXTENSION_TAG..=u8::MAX, rest @ ..] = *input {
-            *input = rest;
-            return <&[u8]>::decode(input).map(|_| None);
-        }
-        Self::decode(input).map(Some)
-    }
-}
 
 define_wire_enum! {
     /// The sender's state in the negotiation of a connection.

@@ -158,6 +158,12 @@ pub struct PeerStatistics {
     pub has_queued_connection: bool,
     /// Whether the peer has announced that it will shut down.
     pub is_draining: bool,
+    /// The peer's version of Tercet, such as `0.4.0`. It is empty in the statistics that a node of 0.3.0 reports.
+    #[serde(default)]
+    pub release: String,
+    /// The additions to the protocol that the peer offers, among those that this node's release knows.
+    #[serde(default)]
+    pub features: Vec<String>,
 }
 
 impl PeerStatistics {

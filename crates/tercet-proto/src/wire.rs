@@ -36,11 +36,28 @@ pub(crate) trait Wire<'a>: Sized {
     }
 }
 
+/// In an enum with a variant for unknown tags, the fields of each tag from this one on have a length prefix.
+pub(crate) const FIRST_EXTENSION_TAG: u8 = 16;
+
+/// Decodes one field. A field with a default is absent if the input has ended.
+macro_rules! decode_field {
+    ($input:ident) => {
+        $crate::wire::Wire::decode($input)?
+    };
+    ($input:ident <= $max_length:expr) => {
+        $crate::wire::decode_list($input, $max_length)?
+    };
+    ($input:ident = $default:expr) => {
+        if $input.is_empty() { $default } else { $crate::wire::Wire::decode($input)? }
+    };
+}
+
 /// `field <= LENGTH` limits the elements of a list. A value is malformed unless it passes the optional `is_valid`.
+///
+/// `field = DEFAULT` appends a field that earlier releases neither send nor read. That is only possible at the end of
+/// a value that has a length: an RPC frame, a handshake parameter or a variant with an extension tag.
 macro_rules! wire_struct {
-    (@decode $input:ident) => { $crate::wire::Wire::decode($input) };
-    (@decode $input:ident $max_length:expr) => { $crate::wire::decode_list($input, $max_length) };
-    ($type:ty { $($field:tt $(<= $max_length:expr)?),* $(,)? } $(, $is_valid:path)?) => {
+    ($type:ty { $($field:tt $(<= $max_length:path)? $(= $default:expr)?),* $(,)? } $(, $is_valid:path)?) => {
         impl<'a> $crate::wire::Wire<'a> for $type {
             #[inline]
             fn encode(&self, output: &mut Vec<u8>) {
@@ -49,7 +66,7 @@ macro_rules! wire_struct {
 
             #[inline]
             fn decode(input: &mut &'a [u8]) -> Result<Self, $crate::wire::Malformed> {
-                Ok(Self { $($field: $crate::wire::wire_struct!(@decode input $($max_length)?)?),* })
+                Ok(Self { $($field: $crate::wire::decode_field!(input $(<= $max_length)? $(= $default)?)),* })
                     $(.and_then(|value| if $is_valid(&value) { Ok(value) } else { Err($crate::wire::Malformed) }))?
             }
         }
@@ -57,38 +74,78 @@ macro_rules! wire_struct {
 }
 
 /// Defines an enum together with its encoding. Each variant starts with its tag.
+///
+/// `field: TYPE = DEFAULT` appends a field, as in [`wire_struct`]. A last variant `_ => NAME` stands for the unknown tags
+/// from [`FIRST_EXTENSION_TAG`] on.
 macro_rules! define_wire_enum {
-    ($(#$attribute:tt)* $visibility:vis enum $name:ident $(<$lifetime:lifetime>)? {$(
-        $(#$variant_attribute:tt)*
-        $tag:literal => $variant:ident $(($(#$value_attribute:tt)? $value:ident: $value_type:ty))?
-        $({ $($(#[$field_doc:meta])* $field:ident: $field_type:ty),* $(,)? })?,
-    )*}) => {
+    (@is_extensible) => { false };
+    (@is_extensible $unknown:ident) => { true };
+    ($(#$attribute:tt)* $visibility:vis enum $name:ident $(<$lifetime:lifetime>)? {
+        $(
+            $(#$variant_attribute:tt)*
+            $tag:literal => $variant:ident $(($(#$value_attribute:tt)? $value:ident: $value_type:ty))?
+            $({ $($(#[$field_doc:meta])* $field:ident: $field_type:ty $(= $default:expr)?),* $(,)? })?,
+        )*
+        $(_ => $unknown:ident,)?
+    }) => {
         $(#$attribute)*
-        $visibility enum $name $(<$lifetime>)? {$(
-            $(#$variant_attribute)*
-            $variant $(($(#$value_attribute)? $value_type))? $({ $($(#[$field_doc])* $field: $field_type),* })?,
-        )*}
+        $visibility enum $name $(<$lifetime>)? {
+            $(
+                $(#$variant_attribute)*
+                $variant $(($(#$value_attribute)? $value_type))? $({ $($(#[$field_doc])* $field: $field_type),* })?,
+            )*
+            $(
+                /// A later release defines it.
+                $unknown,
+            )?
+        }
+
+        impl<'a> $name $(<$lifetime>)? {
+            /// Whether this release defines a variant with `tag`.
+            #[allow(dead_code, clippy::manual_range_patterns)]
+            #[inline]
+            pub(crate) fn has_tag(tag: u8) -> bool {
+                matches!(tag, $($tag)|*)
+            }
+        }
 
         impl<'a> $crate::wire::Wire<'a> for $name $(<$lifetime>)? {
             #[inline]
             fn encode(&self, output: &mut Vec<u8>) {
+                const IS_EXTENSIBLE: bool = $crate::wire::define_wire_enum!(@is_extensible $($unknown)?);
                 match self {
                     $(Self::$variant $(($value))? $({ $($field),* })? => {
                         output.push($tag);
+                        let start = output.len();
                         $($crate::wire::Wire::encode($value, output);)?
                         $($($crate::wire::Wire::encode($field, output);)*)?
+                        if IS_EXTENSIBLE && $tag >= $crate::wire::FIRST_EXTENSION_TAG {
+                            $crate::wire::insert_length(output, start);
+                        }
                     })*
+                    $(Self::$unknown => output.extend([u8::MAX, 0]),)?
                 }
             }
 
             #[inline]
             fn decode(input: &mut &'a [u8]) -> Result<Self, $crate::wire::Malformed> {
-                match <u8 as $crate::wire::Wire>::decode(input)? {
+                const IS_EXTENSIBLE: bool = $crate::wire::define_wire_enum!(@is_extensible $($unknown)?);
+                let tag = <u8 as $crate::wire::Wire>::decode(input)?;
+                let mut fields: &'a [u8];
+                #[allow(unused_variables)]
+                let input = if IS_EXTENSIBLE && tag >= $crate::wire::FIRST_EXTENSION_TAG {
+                    fields = $crate::wire::Wire::decode(input)?;
+                    &mut fields
+                } else {
+                    input
+                };
+                match tag {
                     $($tag => {
-                        $(let $value = $crate::wire::Wire::decode(input)?;)?
-                        $($(let $field = $crate::wire::Wire::decode(input)?;)*)?
+                        $(let $value = $crate::wire::decode_field!(input);)?
+                        $($(let $field = $crate::wire::decode_field!(input $(= $default)?);)*)?
                         Ok(Self::$variant $(($value))? $({ $($field),* })?)
                     })*
+                    $(_ if tag >= $crate::wire::FIRST_EXTENSION_TAG => Ok(Self::$unknown),)?
                     _ => Err($crate::wire::Malformed),
                 }
             }
@@ -96,7 +153,15 @@ macro_rules! define_wire_enum {
     };
 }
 
-pub(crate) use {define_wire_enum, wire_struct};
+pub(crate) use {decode_field, define_wire_enum, wire_struct};
+
+/// Prefixes the bytes of `output` from `start` on with their length.
+pub(crate) fn insert_length(output: &mut Vec<u8>, start: usize) {
+    let end = output.len();
+    (end - start).encode(output);
+    let prefix_length = output.len() - end;
+    output[start..].rotate_right(prefix_length);
+}
 
 impl Wire<'_> for u8 {
     #[inline]
@@ -285,6 +350,34 @@ mod tests {
         assert_eq!(u64::decode_exact(&[0x80, 0]), Err(Malformed));
         assert_eq!(u64::decode_exact(&[[0xff; 9].as_slice(), &[2]].concat()), Err(Malformed));
         assert_eq!(u64::decode_exact(&[0xff; 11]), Err(Malformed));
+    }
+
+    define_wire_enum! {
+        #[derive(Debug, PartialEq)]
+        enum Earlier {
+            16 => Grown { first: u64 },
+            _ => Unknown,
+        }
+    }
+
+    define_wire_enum! {
+        #[derive(Debug, PartialEq)]
+        enum Later {
+            16 => Grown { first: u64, appended: u64 = 7 },
+            17 => Added(bytes: [u8; 200]),
+            _ => Unknown,
+        }
+    }
+
+    #[test]
+    fn exchange_added_variants_and_appended_fields_with_an_earlier_release() {
+        let later = vec![Later::Added([1; 200]), Later::Grown { first: 2, appended: 3 }];
+        let earlier = vec![Earlier::Unknown, Earlier::Grown { first: 2 }];
+        assert_eq!(Vec::decode_exact(&later.encode_to_vec()).as_ref(), Ok(&later));
+        assert_eq!(Vec::decode_exact(&later.encode_to_vec()).as_ref(), Ok(&earlier));
+        let expected = vec![Later::Unknown, Later::Grown { first: 2, appended: 7 }];
+        assert_eq!(Vec::decode_exact(&earlier.encode_to_vec()), Ok(expected));
+        assert_eq!(Earlier::decode_exact(&[FIRST_EXTENSION_TAG - 1, 0]), Err(Malformed));
     }
 
     #[test]

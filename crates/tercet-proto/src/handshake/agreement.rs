@@ -9,6 +9,7 @@ use super::parameters::{HostLimits, Parameters};
 use super::{Context, Handshakes, Side, Ticket};
 use crate::address::{self};
 use crate::crypto::Secret;
+use crate::features::{Features, Release};
 use crate::identity::Incarnation;
 use crate::packet::Source;
 use crate::{Address, NodeId, SessionId};
@@ -48,7 +49,8 @@ impl Agreement {
         context.counters.handshakes_resumed += u64::from(mode == Mode::Resumed);
         let (now, side) = (context.now, self.side());
         let max_expiry = now + self.remote.ticket_lifetime.min(context.config.ticket_lifetime);
-        let ticket = self.ticket.take().map(|ticket| Ticket { expiry: ticket.expiry.min(max_expiry), ..ticket });
+        let peer = Some((self.remote.incarnation, self.remote.features));
+        let ticket = self.ticket.take().map(|ticket| Ticket { expiry: ticket.expiry.min(max_expiry), peer, ..ticket });
         let Some(ticket) = ticket.filter(|ticket| now < ticket.expiry) else { return };
         let may_be_replayed = matches!((side, mode), (Side::Responder, Mode::Full));
         if may_be_replayed && context.shared.node.lock_tickets(side).get(now, self.node_id).is_some() {
@@ -70,6 +72,8 @@ impl Agreement {
             remote_session: remote.session,
             addresses: address::rank_addresses(addresses, source.address.ip(), observed, is_dialed),
             limits: remote.limits,
+            offered_features: remote.features,
+            release: remote.release,
             issuing_key: secrets.certificates[side as usize],
             verifying_key: secrets.certificates[1 - side as usize],
         }
@@ -84,6 +88,9 @@ pub(crate) struct SessionInfo {
     /// The addresses in certificates for the peer's objects, the best one first.
     pub addresses: Vec<Address>,
     pub limits: HostLimits,
+    /// These two are only reported. A sender consults `LinkHandle::get_features`.
+    pub offered_features: Features,
+    pub release: Release,
     /// Authenticates the certificates that this node issues for the peer's objects.
     pub issuing_key: Secret,
     /// Authenticates the certificates that the peer issues for this node's objects.
@@ -99,6 +106,8 @@ impl SessionInfo {
             remote_session: SessionId(handshakes.partition_index.into()),
             addresses: node.addresses.clone(),
             limits: HostLimits::new(&node.config),
+            offered_features: node.config.get_features(),
+            release: Release::CURRENT,
             issuing_key: certificate_key,
             verifying_key: certificate_key,
         }

@@ -117,7 +117,7 @@ impl Attempt {
         let dial_address = address.filter(|&address| node.config.allows_dialing(address));
         let packet_length = self.message.len() + self.continuations.iter().map(Vec::len).sum::<usize>();
         let role = Role::Responder { response: buffer[..].into(), early_bytes, packet_length };
-        let ticket = Some(Ticket { secret, expiry: ticket_expiry, session: Some(id) });
+        let ticket = Some(Ticket { secret, expiry: ticket_expiry, session: Some(id), peer: None });
         Ok(Agreement { id, node_id: *node_id, source, dial_address, role, remote, secrets, ticket })
     }
 

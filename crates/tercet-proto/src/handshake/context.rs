@@ -7,16 +7,17 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use super::PeerFilter;
 use super::candidates::AddressTable;
 use super::ephemeral::SpareKeys;
 use super::parameters::{AddressList, HostLimits, Parameters, Versions};
 use super::tickets::{Side, Ticket, TicketStore};
+use super::{Credential, PeerFilter};
 use crate::crypto::{self, Entropy, KeyPair, Secret, Tag};
+use crate::features::Release;
 use crate::identity::Incarnation;
 use crate::packet::Source;
 use crate::pool::Pool;
-use crate::{Address, Config, Counters, IoEvent, NodeId, NodeKey, SessionId, Time, Transmit};
+use crate::{Address, Config, Counters, Features, IoEvent, NodeId, NodeKey, SessionId, Time, Transmit};
 
 /// Further stateless answers are dropped until the driver has sent these.
 const MAX_QUEUED_DATAGRAMS: usize = 4096;
@@ -67,6 +68,8 @@ impl LocalNode {
             ticket_lifetime: self.config.ticket_lifetime,
             limits: HostLimits::new(&self.config),
             addresses: AddressList(self.addresses.clone()),
+            features: self.config.get_features(),
+            release: Release::CURRENT,
         }
     }
 
@@ -157,6 +160,19 @@ impl Context<'_> {
         let mut bytes: [u8; 8] = self.rng.random();
         bytes[0] = self.shared.partition_index;
         SessionId(u64::from_be_bytes(bytes).max(1))
+    }
+
+    /// Returns the common features that `host` is known to have if it accepts `credential`.
+    ///
+    /// A ticket alone proves nothing: the host may have restarted with an earlier release, and would then get the same
+    /// payload in a full handshake. But only one incarnation accepts a certificate.
+    pub fn recall_features(&self, host: NodeId, credential: &Credential) -> Features {
+        match self.shared.node.lock_tickets(Side::Initiator).get(self.now, host).and_then(|ticket| ticket.peer) {
+            Some((incarnation, features)) if Some(incarnation) == credential.host_incarnation => {
+                features & self.config.get_features()
+            }
+            _ => Features::empty(),
+        }
     }
 
     /// Sends a packet that expects no answer. On a connection, it is the last one.

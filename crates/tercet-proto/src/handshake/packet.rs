@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::noise::{self, Ephemeral, Mode, Noise};
 use crate::config::MAX_DATAGRAM_BYTES;
 use crate::crypto::{self, Secret, TAG_BYTES, Tag};
+use crate::identity::Incarnation;
 use crate::wire::{Malformed, Wire, define_wire_enum, wire_struct};
 use crate::{NodeId, SessionId, Time};
 
@@ -55,6 +56,8 @@ pub(crate) struct Credential {
     /// Silence for this long means that the host is busy, not that datagrams are blocked. Dialling or
     /// retransmitting early would add to a stampede.
     pub expected_delay: Duration,
+    /// The only incarnation of the host that accepts it, if there is one.
+    pub host_incarnation: Option<Incarnation>,
 }
 
 /// Inside the Noise payload, it tells a packet that was altered in transit from an invalid credential.

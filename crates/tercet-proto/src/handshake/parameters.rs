@@ -1,12 +1,13 @@
 //! The encrypted self-description in each handshake message.
 //!
 //! Each parameter has an ID and a length, and the ID 0 ends the list. A node skips the IDs that it does not know, so a
-//! later release can add parameters.
+//! later release can add parameters. Each added one needs a default, for the releases that do not send it.
 
 use std::time::Duration;
 
 use crate::address::MAX_ADDRESSES;
 use crate::crypto::Tag;
+use crate::features::{Features, Release};
 use crate::identity::Incarnation;
 use crate::wire::{Malformed, Wire, define_wire_enum, wire_struct};
 use crate::{Address, Config, SessionId, Time};
@@ -15,7 +16,7 @@ const END_ID: u64 = 0;
 
 /// Defines [`Parameters`] together with its encoding. Each field starts with its ID.
 macro_rules! define_parameters {
-    ($($id:literal => $field:ident: $type:ty,)*) => {
+    ($($id:literal => $field:ident: $type:ty $(= $default:expr)?,)*) => {
         pub(crate) struct Parameters {
             $(pub $field: $type,)*
         }
@@ -36,7 +37,7 @@ macro_rules! define_parameters {
                 $(let mut $field = None;)*
                 loop {
                     match u64::decode(input)? {
-                        END_ID => return Ok(Self { $($field: $field.ok_or(Malformed)?),* }),
+                        END_ID => return Ok(Self { $($field: $field$(.or(Some($default)))?.ok_or(Malformed)?),* }),
                         // A later release can also append fields to a value.
                         $($id => $field = Some(Wire::decode(&mut <&[u8]>::decode(input)?)?),)*
                         _ => _ = <&[u8]>::decode(input)?,
@@ -57,6 +58,8 @@ define_parameters! {
     7 => ticket_lifetime: Duration,
     8 => limits: HostLimits,
     9 => addresses: AddressList,
+    10 => features: Features = Features::empty(),
+    11 => release: Release = Release::UNSTATED,
 }
 
 /// The protocol versions that a node speaks. They are authenticated, so the network cannot force an older one.

@@ -130,7 +130,7 @@ impl Exchange {
                 self.mode,
                 answer,
                 secrets,
-                Ticket { secret, expiry: self.ticket_expiry, session: None },
+                Ticket { secret, expiry: self.ticket_expiry, session: None, peer: None },
             ),
             Err(_) => Step::Violation("malformed handshake response"),
         }

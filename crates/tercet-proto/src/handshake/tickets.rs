@@ -7,7 +7,8 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use crate::crypto::BoxedSecret;
-use crate::{NodeId, SessionId, Time};
+use crate::identity::Incarnation;
+use crate::{Features, NodeId, SessionId, Time};
 
 /// Expired tickets are refused at once, and erased in batches at most this much later.
 const PURGE_DELAY: Duration = Duration::from_secs(60);
@@ -24,6 +25,8 @@ pub(crate) struct Ticket {
     pub expiry: Time,
     /// The responder's session that it comes from.
     pub session: Option<SessionId>,
+    /// The peer's incarnation in that session, and the features that it offered.
+    pub peer: Option<(Incarnation, Features)>,
 }
 
 impl Ticket {
@@ -89,7 +92,8 @@ mod tests {
     fn create_store(capacity: usize, ticket_count: u8) -> TicketStore {
         let mut store = TicketStore::new(capacity);
         for index in 1..=ticket_count {
-            let ticket = Ticket { secret: box_secret(&[index; 32]), expiry: create_time(index), session: None };
+            let ticket =
+                Ticket { secret: box_secret(&[index; 32]), expiry: create_time(index), session: None, peer: None };
             store.insert(NodeId::from_bytes([index; 32]), ticket);
             assert!(store.tickets.len() <= capacity);
         }

@@ -12,7 +12,7 @@ use crate::packet::{ChannelId, Segment};
 use crate::timers::PROBE_INTERVAL;
 use crate::transfer::{Direction, Transfers};
 use crate::wire::Wire;
-use crate::{Config, Counters, SessionError, SessionId, Time};
+use crate::{Config, Counters, Features, SessionError, SessionId, Time};
 
 /// Each direction of a session numbers its own channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +26,8 @@ pub(crate) struct SessionLink {
     id: SessionId,
     pub(super) state: State,
     pub(super) is_scheduled: bool,
+    /// The features that both nodes are known to offer.
+    pub(super) features: Features,
 }
 
 pub(super) enum State {
@@ -38,7 +40,7 @@ pub(super) enum State {
 
 impl SessionLink {
     pub fn new(id: SessionId) -> Self {
-        Self { id, state: State::Absent, is_scheduled: false }
+        Self { id, state: State::Absent, is_scheduled: false, features: Features::empty() }
     }
 
     /// The caller must drain [`LinkHandle::poll_event`] before it activates another link.
@@ -107,6 +109,12 @@ impl LinkHandle<'_> {
 
     pub fn config(&self) -> &Config {
         &self.transport.config
+    }
+
+    /// Returns the features that a frame written now may use. The set can grow once, when the handshake completes.
+    #[allow(dead_code, reason = "no feature is defined yet")]
+    pub fn get_features(&self) -> Features {
+        if self.key == SessionKey::LOOPBACK { self.config().get_features() } else { self.link.features }
     }
 
     pub fn counters(&mut self) -> &mut Counters {

@@ -21,6 +21,7 @@ impl LinkHandle<'_> {
         let routes = &self.transport.shared.mapped_addresses;
         let (addresses, has_route) = (routes.extend_addresses(host, addresses), routes.find_session(host).is_some());
         let (mut context, _) = self.transport.borrow_handshakes();
+        self.link.features = context.recall_features(host, &credential);
         let mut initiator = Initiator::new(&mut context, id, host, &addresses, credential, timeout);
         if has_route {
             initiator.candidates.enable_dial_back(context.now);
@@ -105,6 +106,7 @@ impl LinkHandle<'_> {
         }
         self.transport.keys_by_id.insert(agreement.id, self.key);
         self.transport.keys_by_reset_token.insert(agreement.remote.reset_token, self.key);
+        self.link.features = agreement.remote.features & self.config().get_features();
         let link = Link::new(self.transport, self.key, agreement, sender);
         self.link.state = State::Established(Box::new(link));
         self.schedule();

@@ -43,18 +43,18 @@ impl Link {
             transport.reordering.add_sample(transport.now, lateness, self.round_trip());
         }
         while !plaintext.is_empty() {
-            match Frame::decode_or_skip(&mut plaintext)? {
-                Some(Frame::Padding) => break,
-                Some(Frame::Data(SegmentHeader { channel, offset, length })) => {
+            match Frame::decode(&mut plaintext)? {
+                Frame::Padding => break,
+                Frame::Data(SegmentHeader { channel, offset, length }) => {
                     let data = plaintext.split_off(..length).ok_or(Malformed)?;
                     // A small segment is copied, so that it does not keep a whole read buffer alive.
                     let shared = buffer.filter(|_| length >= MIN_SHARED_BYTES).map(|buffer| buffer.slice_ref(data));
                     let bytes = shared.unwrap_or_else(|| Bytes::copy_from_slice(data));
                     self.handle_data(transport, header.path, is_fresh, Segment { channel, offset, bytes });
                 }
-                Some(Frame::Ack(ack)) => self.handle_ack(transport, header.path, &ack),
-                Some(Frame::Close(reason)) => transport.emit(LinkEvent::Closed(reason)),
-                Some(frame) if is_fresh => self.handle_control_frame(transport, header.path, &frame),
+                Frame::Ack(ack) => self.handle_ack(transport, header.path, &ack),
+                Frame::Close(reason) => transport.emit(LinkEvent::Closed(reason)),
+                frame if is_fresh => self.handle_control_frame(transport, header.path, &frame),
                 _ => {}
             }
         }
@@ -198,7 +198,7 @@ impl Link {
                 let spread = compute_spread(transport, self.datagram.peer_link_count_log2);
                 self.liveness.set_keep_alive_interval(Some(4 * spread));
             }
-            Frame::Padding | Frame::Data(_) | Frame::Ack(_) | Frame::Close(_) => {}
+            Frame::Padding | Frame::Unknown | Frame::Data(_) | Frame::Ack(_) | Frame::Close(_) => {}
         }
     }
 }

@@ -1,6 +1,5 @@
 //! The frames of the message channel. `docs/protocol.md` describes their meaning.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::certificate::Claims;
@@ -39,10 +38,10 @@ impl<'a> Frame<'a> {
         }
         let Some((mut body, rest)) = rest.split_at_checked(length) else { return Ok(None) };
         *input = rest;
-        Ok(Some(match body.first().ok_or(Malformed)? {
-            tag if ExportFrame::TAGS.contains(tag) => Self::Export(Wire::decode(&mut body)?),
-            tag if ImportFrame::TAGS.contains(tag) => Self::Import(Wire::decode(&mut body)?),
-            tag if StreamFrame::TAGS.contains(tag) => Self::Stream(Wire::decode(&mut body)?),
+        Ok(Some(match *body.first().ok_or(Malformed)? {
+            tag if ExportFrame::has_tag(tag) => Self::Export(Wire::decode(&mut body)?),
+            tag if ImportFrame::has_tag(tag) => Self::Import(Wire::decode(&mut body)?),
+            tag if StreamFrame::has_tag(tag) => Self::Stream(Wire::decode(&mut body)?),
             _ => Self::Unknown,
         }))
     }
@@ -100,7 +99,6 @@ define_wire_enum! {
 
 impl ExportFrame<'_> {
     const RELEASE_TAG: u8 = 6;
-    const TAGS: RangeInclusive<u8> = 1..=15;
 }
 
 define_wire_enum! {
@@ -148,10 +146,6 @@ define_wire_enum! {
         /// To a peer that has dialled the sender: this handshake of the sender cannot reach it, and needs a connection.
         29 => DialBack(handshake: SessionId),
     }
-}
-
-impl ImportFrame<'_> {
-    const TAGS: RangeInclusive<u8> = 16..=29;
 }
 
 pub(super) struct RedeemFrame {
@@ -224,6 +218,7 @@ define_wire_enum! {
         6 => Waive(waiver: Waiver),
         /// Names an unsent, detached call with this timeout, which has waited for its whole retention.
         7 => CheckRetention(timeout: Duration),
+        _ => Unknown,
     }
 }
 

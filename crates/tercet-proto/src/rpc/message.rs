@@ -83,6 +83,7 @@ define_wire_enum! {
         3 => Broken(error: ReferenceError),
         /// The callee hosts the result, which the promise now names.
         4 => Promise,
+        _ => Unknown,
     }
 }
 

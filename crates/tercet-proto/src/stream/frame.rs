@@ -1,6 +1,5 @@
 //! The frames that control streams and large payloads. They travel on the message channel.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::packet::ChannelId;
@@ -31,8 +30,4 @@ define_wire_enum! {
         /// The stream waits for its reader to start. This restarts its own timeout, and no other.
         43 => Parked(channel: ChannelId),
     }
-}
-
-impl StreamFrame {
-    pub const TAGS: RangeInclusive<u8> = 32..=43;
 }

@@ -70,7 +70,12 @@ impl TestNode {
             counters: Counters::default(),
             config,
             now: Time::ZERO,
-            credential: Credential { identifier: Vec::new(), key: CREDENTIAL_KEY, expected_delay: Duration::ZERO },
+            credential: Credential {
+                identifier: Vec::new(),
+                key: CREDENTIAL_KEY,
+                expected_delay: Duration::ZERO,
+                host_incarnation: None,
+            },
             early_bytes: b"call".to_vec(),
             packets: VecDeque::new(),
             dials: Vec::new(),

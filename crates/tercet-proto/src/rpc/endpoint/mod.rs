@@ -369,9 +369,11 @@ impl Endpoint {
         sessions
             .filter_map(|(key, session)| {
                 let (outgoing_call_count, oldest_call_us) = waits.remove(&key).unwrap_or_default();
-                let link = session.link.get()?;
+                let (link, info) = session.link.get().zip(session.peer.info())?;
                 Some(PeerStatistics {
                     name: session.peer.name.to_string(),
+                    release: info.release.to_string(),
+                    features: info.offered_features.list_names(),
                     outgoing_call_count,
                     oldest_call_us,
                     outgoing_latency_us: session.peer.outgoing_latency.as_micros(),

@@ -56,7 +56,9 @@ impl Capability {
         };
         let origin = self.describe_origin(holder, giver);
         let dial = Dial { addresses: self.addresses().to_vec(), origin, started_at: now, expiry };
-        (dial, Credential { identifier: identifier.encode_to_vec(), key, expected_delay })
+        let host_incarnation =
+            if let Origin::Certificate { incarnation, .. } = origin { Some(incarnation) } else { None };
+        (dial, Credential { identifier: identifier.encode_to_vec(), key, expected_delay, host_incarnation })
     }
 }
 

@@ -72,7 +72,7 @@ impl IncomingCall {
                 self.timeout = timeout;
                 self.flags.set(CallFlags::HAS_DEFAULT_TIMEOUT, false);
             }
-            CallUpdate::CheckRetention(_) => {}
+            CallUpdate::CheckRetention(_) | CallUpdate::Unknown => {}
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Frames that no correct peer of this release sends.
 
 use super::*;
-use crate::rpc::frame::{Frame, encode_with_prefix};
+use crate::rpc::frame::{CallUpdate, Frame, encode_with_prefix};
 use crate::rpc::message::{Descriptor, MAX_INLINE_BYTES, MAX_WORMHOLES};
 
 #[test]
@@ -89,7 +89,7 @@ fn skip_unknown_frames_and_trailing_fields() {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);
     let route = network.find_route(reference);
-    for tag in [0, 15, 31, 47, 255] {
+    for tag in [0, 15, 31, 200, 255] {
         network.send_frame(CALLER, route.session, &[tag; 40]);
     }
     let (call, mut extended_call) = (create_call_frame(route.number, 0).encode_to_vec(), [7; 100]);
@@ -150,5 +150,48 @@ fn forget_a_revocation_with_an_unlimited_expiry_after_its_session() {
         network.isolated = isolated;
         network.run_for(2 * (config.lease_duration + config.certificate_ttl));
         assert_eq!(network.endpoints[HOST].statistics().certificate_record_count, expected_count);
+    }
+}
+
+#[test]
+fn fail_only_the_reference_of_an_unknown_descriptor() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let route = network.find_route(reference);
+    let descriptors = vec![Descriptor::Unknown, Descriptor::Broken(ReferenceError::Revoked)];
+    let frame = ExportFrame::Call(create_frame_with_references(route.number, descriptors));
+    network.send_frame(CALLER, route.session, &frame);
+    let references = network.take_request(HOST).unwrap().message.references;
+    let errors: Vec<_> = references.iter().map(|&id| network.endpoints[HOST].0.tables.references[id].error()).collect();
+    let is_expected = matches!(
+        errors[..],
+        [Some(ReferenceError::Session(SessionError::ProtocolViolation(_))), Some(ReferenceError::Revoked)]
+    );
+    assert!(is_expected, "{errors:?}");
+}
+
+#[test]
+fn break_only_the_reference_of_an_unknown_call_update() {
+    let mut network = Network::new(&Config::default());
+    let references = [(); 2].map(|()| network.obtain_reference(CALLER, HOST));
+    let route = network.find_route(references[0]);
+    let call = CallName { reference: route.number, position: Position(0) };
+    network.send_frame(CALLER, route.session, &ExportFrame::UpdateCall { call, update: CallUpdate::Unknown });
+    network.take_events(CALLER);
+    let is_broken = references.map(|id| network.endpoints[CALLER].0.tables.references[id].error().is_some());
+    assert_eq!(is_broken, [true, false]);
+}
+
+#[test]
+fn report_the_release_and_the_features_of_a_peer() {
+    let masked = Config { masked_features: Features::all(), ..Config::default() };
+    let mut network = Network::with_configs([Config::default(), Config::default(), masked]);
+    for (host, expected_features) in [(CALLEE, Features::all()), (HOST, Features::empty())] {
+        let reference = network.obtain_reference(CALLER, host);
+        let (session, host_id) = (network.find_route(reference).session, network.endpoints[host].0.tables.node.id);
+        let features = network.endpoints[CALLER].0.with_session(session, |session| session.context.link.get_features());
+        assert_eq!(features, Some(expected_features));
+        let peer = network.endpoints[CALLER].list_peers().into_iter().find(|peer| peer.node_id == host_id).unwrap();
+        assert_eq!((peer.release.as_str(), peer.features), (env!("CARGO_PKG_VERSION"), expected_features.list_names()));
     }
 }

@@ -9,7 +9,7 @@ use crate::rpc::ids::{CallName, Position, Waiver};
 use crate::rpc::partition::ExportMessage;
 use crate::rpc::session::Context;
 use crate::rpc::session::call_queue::{IncomingCall, QueuedCall, Schedule};
-use crate::{Event, MethodName, ReferenceError, RejectReason, Request, RequestError, StreamError, Time};
+use crate::{Event, MethodName, ReferenceError, RejectReason, Request, RequestError, SessionError, StreamError, Time};
 
 /// An executor can lose its CPU or its interpreter's lock between its check and the method's first statement, and does
 /// not report that statement. A revocation therefore waits for the call's end, but no longer than this after the check.
@@ -46,6 +46,10 @@ impl Export {
     pub fn update_call(&mut self, context: &mut Context, position: Position, update: CallUpdate) {
         if let CallUpdate::CheckRetention(timeout) = update {
             self.check_unsent_call(context, timeout);
+        } else if let CallUpdate::Unknown = update {
+            // It might forbid this call or later ones to run, so it is not skipped.
+            let error = SessionError::ProtocolViolation("unknown call update".to_owned());
+            self.fail(context, ReferenceError::Session(error));
         } else if let Some(queued) = self.queue.find_queued(position) {
             queued.call.apply_update(update);
             queued.awaits_first_update = false;

@@ -56,7 +56,12 @@ impl RawEndpoint {
     }
 
     pub fn start_session(&mut self, host: NodeId, addresses: &[Address]) -> SessionKey {
-        let credential = Credential { identifier: Vec::new(), key: CREDENTIAL_KEY, expected_delay: Duration::ZERO };
+        let credential = Credential {
+            identifier: Vec::new(),
+            key: CREDENTIAL_KEY,
+            expected_delay: Duration::ZERO,
+            host_incarnation: None,
+        };
         let id = self.0.transport.borrow_handshakes().0.generate_session_id();
         let session = Session::new(id, Peer::new(host, &self.0.tables.node.quota));
         let key = self.endpoint.0.sessions.insert(&mut self.endpoint.0.tables, session);
