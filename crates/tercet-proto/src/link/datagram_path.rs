@@ -7,6 +7,7 @@ use rand::Rng;
 use super::Transport;
 use super::mtu::MtuDiscovery;
 use super::recovery::INITIAL_WINDOW_BYTES;
+use super::segmentation::Segmentation;
 use crate::Time;
 use crate::lazy_box::LazyBox;
 use crate::packet::Source;
@@ -37,6 +38,7 @@ pub(super) struct DatagramPath {
     /// The `LinkCount` frame of the peer's latest datagram, or 0.
     pub peer_link_count_log2: u8,
     pub mtu: MtuDiscovery,
+    pub segmentation: Segmentation,
 }
 
 impl DatagramPath {
@@ -56,6 +58,7 @@ impl DatagramPath {
             is_ping_due: false,
             peer_link_count_log2: 0,
             mtu: MtuDiscovery::default(),
+            segmentation: Segmentation::default(),
         }
     }
 

@@ -42,11 +42,13 @@ impl Link {
             && self.has_datagram_data()
             && self.datagram.is_proven();
         let probe_size = has_large_backlog.then(|| self.write_size_probe(transport, buffer)).flatten();
+        let max_segments = if self.datagram.segmentation.is_suspended() { 1 } else { max_segments };
         let segment_size = probe_size.or_else(|| self.write_batch(transport, buffer, max_segments))?;
         let length = buffer.len() - batch_start;
         self.bytes_sent += length as u64;
         let datagram_count = if length <= segment_size { 1 } else { length.div_ceil(segment_size) };
         self.recovery.loss_rate.record_datagrams(datagram_count);
+        self.datagram.segmentation.record_send(datagram_count, self.sender.backlog().in_datagrams);
         let is_peer_silent = self.is_datagram_path_failing() && transport.now - self.last_arrival() >= FALLBACK_TIMEOUT;
         let source_ip = self.datagram.local_ip;
         Some(Transmit { destination, source_ip, length, segment_size: segment_size.min(length), is_peer_silent })

@@ -385,6 +385,6 @@ impl LinkHandle<'_> {
 mod tests {
     #[test]
     fn keep_an_established_link_in_a_small_allocation_class() {
-        assert!(size_of::<super::Link>() <= 656, "{}", size_of::<super::Link>());
+        assert!(size_of::<super::Link>() <= 664, "{}", size_of::<super::Link>());
     }
 }

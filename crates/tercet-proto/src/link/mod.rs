@@ -29,6 +29,7 @@ mod record_writer;
 mod recovery;
 mod reordering;
 mod round_trip;
+mod segmentation;
 mod send_channel;
 mod sender;
 #[cfg(test)]
@@ -389,6 +390,7 @@ impl Link {
     fn retransmit(&mut self, transport: &mut Transport, retransmission: &Retransmission) {
         transport.counters.retransmissions += 1;
         self.recovery.loss_rate.record_loss();
+        self.datagram.segmentation.record_loss();
         // Pings to a silent peer continue when retransmissions have backed off.
         let silent_since = self.recovery.unacknowledged_since().map(|since| since.max(self.last_arrival()));
         if silent_since.is_some_and(|since| transport.now - since >= PROBE_INTERVAL / 2) {

@@ -132,7 +132,11 @@ impl Link {
         let before = self.sender.backlog();
         let is_loss = self.sender.acknowledge(ack);
         let after = self.sender.backlog();
+        if is_loss {
+            self.datagram.segmentation.record_loss();
+        }
         if after.in_datagrams < before.in_datagrams {
+            self.datagram.segmentation.record_ack(before.in_datagrams - after.in_datagrams);
             self.recovery.handle_ack(transport.now, before.in_datagrams - after.in_datagrams);
             // The same bytes may have arrived on a connection, so its acknowledgement proves nothing about datagrams.
             let is_ambiguous = self.connection.has_ambiguous_bytes && !self.datagram.is_working();
@@ -174,6 +178,7 @@ impl Link {
             transport.counters.retransmissions += u64::from(retransmission.is_some());
             if retransmission == Some(Retransmission::All) {
                 datagram.mtu.record_failure(&mut transport.sizes);
+                datagram.segmentation.record_loss();
             }
         }
         recovery.is_repair_due |= sender.messages.has_repair() || sender.is_stream_repair_next();

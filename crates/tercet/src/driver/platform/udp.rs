@@ -36,6 +36,8 @@ pub(super) struct UdpSocket {
     socket: AsyncFd<std::net::UdpSocket>,
     /// Sets the don't-fragment flag, and enables segmentation offload and arrival timestamps.
     state: UdpSocketState,
+    /// Read once, because `state` turns offload off for every destination after an error of one.
+    max_segments: usize,
     is_ipv6: bool,
     /// No datagram in the socket is older than this.
     drained_at: parking_lot::Mutex<WallClockReading>,
@@ -61,6 +63,7 @@ impl UdpSocket {
         let (size_error_sender, size_error_receiver) = mpsc::channel(MAX_QUEUED_SIZE_ERRORS);
         Ok(Self {
             drained_at: WallClockReading::now().into(),
+            max_segments: state.max_gso_segments(),
             state,
             is_ipv6: socket.local_addr()?.is_ipv6(),
             reports_local_ip,
@@ -122,6 +125,13 @@ impl UdpSocket {
         self.state.try_send((&self.socket).into(), &transmit).map(|()| 1)
     }
 
+    /// Sends the segments of `transmit` as separate datagrams. Those that a full socket refuses are lost.
+    fn send_segments(&self, transmit: Transmit, contents: &[u8]) {
+        for segment in contents[..transmit.length].chunks(transmit.segment_size) {
+            self.send(&[Transmit { length: segment.len(), ..transmit }], segment);
+        }
+    }
+
     /// Converts an IPv4 address to its mapped form for a dual-stack socket.
     fn map_ip(&self, ip: IpAddr) -> IpAddr {
         match ip {
@@ -151,11 +161,18 @@ impl DatagramSocket for UdpSocket {
     }
 
     fn send(&self, transmits: &[Transmit], contents: &[u8]) -> usize {
-        let destination = transmits[0].destination;
+        let (destination, is_segmented) = (transmits[0].destination, transmits[0].segment_size < transmits[0].length);
         for attempt in 1..=MAX_SEND_ATTEMPTS {
             match self.try_send(transmits, contents) {
                 Ok(count) => return count,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return 0,
+                // The interface of this route lacks segmentation offload, or the route discards every datagram.
+                Err(error)
+                    if is_segmented && matches!(Errno::from_io_error(&error), Some(Errno::INVAL | Errno::IO)) =>
+                {
+                    self.send_segments(transmits[0], contents);
+                    break;
+                }
                 Err(_) if attempt < MAX_SEND_ATTEMPTS => {}
                 Err(error) if Errno::from_io_error(&error) == Some(Errno::MSGSIZE) => {
                     _ = self.size_error_sender.try_send(destination);
@@ -173,7 +190,7 @@ impl DatagramSocket for UdpSocket {
     }
 
     fn max_segments(&self) -> usize {
-        self.state.max_gso_segments()
+        self.max_segments
     }
 
     fn wait_for_error(&self) -> Pin<Box<dyn Future<Output = (SocketAddr, DatagramError)> + Send + '_>> {
@@ -227,6 +244,20 @@ mod tests {
         let ((socket, _), (_peer, address)) = (bind_socket("127.0.0.1:0"), bind_peer().await);
         assert_eq!(socket.send(&[Transmit::new(address, 65_530)], &[0; 65_530]), 1);
         assert_eq!(socket.wait_for_error().await, (address, DatagramError::TooBig { max_bytes: 0 }));
+    }
+
+    #[tokio::test]
+    async fn refused_batch_arrives_and_keeps_offload_for_other_destinations() {
+        let ((socket, _), (peer, address)) = (bind_socket("127.0.0.1:0"), bind_peer().await);
+        let max_segments = socket.max_segments();
+        // Linux refuses over 128 segments with `EINVAL`, as it does a route of type `blackhole`.
+        let contents: Vec<u8> = (0..130).collect();
+        assert_eq!(socket.send(&[Transmit { segment_size: 1, ..Transmit::new(address, 130) }], &contents), 1);
+        assert_eq!(socket.max_segments(), max_segments);
+        for expected in contents {
+            let mut buffer = [0; 8];
+            assert_eq!((peer.recv(&mut buffer).await.unwrap(), buffer[0]), (1, expected));
+        }
     }
 
     #[tokio::test]

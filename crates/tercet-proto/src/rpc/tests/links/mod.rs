@@ -8,6 +8,7 @@ pub mod network;
 mod paths;
 mod raw_endpoint;
 mod recovery;
+mod segmentation;
 mod slots;
 
 pub(in crate::rpc) use self::raw_endpoint::LinkRecorder;

@@ -11,7 +11,7 @@ use crate::link::{ChannelKey, LinkHandle};
 use crate::packet::ChannelId;
 use crate::{
     Config, ConnectionId, DatagramError, Entropy, IoEvent, NodeKey, PeerStatistics, RecordReader, SessionError,
-    Statistics, Time,
+    Statistics, Time, Transmit,
 };
 
 pub const HOST: usize = 0;
@@ -68,6 +68,9 @@ pub struct Network {
     /// Larger datagrams are dropped and counted.
     pub max_datagram_bytes: Option<usize>,
     pub oversized_count: usize,
+    /// With a value, nodes use segmentation offload, and the path treats each batch of several datagrams so.
+    pub batch_firewall: Option<Firewall>,
+    pub batch_count: usize,
     pub dial_count: usize,
     /// The most bytes that a node reads from one connection in a millisecond.
     pub max_read_bytes: Option<usize>,
@@ -279,23 +282,35 @@ impl Network {
     }
 
     fn send_datagrams(&mut self, index: usize) {
-        let (source, mut buffer) = (self.nodes[index].address, Vec::new());
-        while let Some(transmit) = self.nodes[index].transport.poll_datagram(&mut buffer, 1) {
-            let (datagram, is_lost) = (std::mem::take(&mut buffer), self.lost_indexes.contains(&self.datagram_count));
-            self.datagram_count += 1;
-            self.silent_datagram_count += usize::from(transmit.is_peer_silent);
-            self.datagram_bytes += datagram.len();
-            self.nodes[index].last_source_ip = transmit.source_ip;
-            match self.nodes.iter_mut().find(|node| node.address == transmit.destination && !is_lost) {
-                _ if self.max_datagram_bytes.is_some_and(|max_bytes| datagram.len() > max_bytes) => {
-                    self.oversized_count += 1
+        let mut buffer = Vec::new();
+        let max_segments = if self.batch_firewall.is_some() { 64 } else { 1 };
+        while let Some(transmit) = self.nodes[index].transport.poll_datagram(&mut buffer, max_segments) {
+            let is_batch = transmit.segment_size < transmit.length;
+            self.batch_count += usize::from(is_batch);
+            if !is_batch || self.batch_firewall == Some(Firewall::Accept) {
+                for datagram in buffer.chunks(transmit.segment_size) {
+                    self.send_datagram(index, &transmit, datagram.to_vec());
                 }
-                Some(TestNode { udp: Firewall::Accept, inbox, .. }) => inbox.push((source, datagram)),
-                Some(TestNode { udp: Firewall::Reject, .. }) => {
-                    self.nodes[index].transport.handle_datagram_error(transmit.destination, DatagramError::PortClosed);
-                }
-                _ => {}
             }
+            buffer.clear();
+        }
+    }
+
+    fn send_datagram(&mut self, index: usize, transmit: &Transmit, datagram: Vec<u8>) {
+        let (source, is_lost) = (self.nodes[index].address, self.lost_indexes.contains(&self.datagram_count));
+        self.datagram_count += 1;
+        self.silent_datagram_count += usize::from(transmit.is_peer_silent);
+        self.datagram_bytes += datagram.len();
+        self.nodes[index].last_source_ip = transmit.source_ip;
+        match self.nodes.iter_mut().find(|node| node.address == transmit.destination && !is_lost) {
+            _ if self.max_datagram_bytes.is_some_and(|max_bytes| datagram.len() > max_bytes) => {
+                self.oversized_count += 1
+            }
+            Some(TestNode { udp: Firewall::Accept, inbox, .. }) => inbox.push((source, datagram)),
+            Some(TestNode { udp: Firewall::Reject, .. }) => {
+                self.nodes[index].transport.handle_datagram_error(transmit.destination, DatagramError::PortClosed);
+            }
+            _ => {}
         }
     }
 
