@@ -92,7 +92,7 @@ pub use reference::Reference;
 pub use remote::{Pipeline, Remote};
 pub use replica_set::{Replica, ReplicaError, ReplicaSet, choose_id_by_key};
 pub use revoker::Revoker;
-pub use stream::{ByteStream, ByteWriter};
+pub use stream::{ByteStream, ByteWriter, FileOptions};
 pub use telemetry::{ParseTraceContextError, TraceContext};
 /// Makes a trait callable from other nodes.
 ///

@@ -17,6 +17,7 @@ use crate::context::CallLifetime;
 use crate::object::{HandlerFuture, HandlerResult, HostedObject, convert_panic};
 use crate::payload::Attachments;
 use crate::shared::{Shared, State, StateGuard};
+use crate::stream::Caller;
 use crate::{Node, NodeId, RequestError};
 
 /// User code that holds its thread for this long is logged.
@@ -41,6 +42,7 @@ pub(super) fn start_request<'a>(
     notifications: &mut Vec<Notification>,
 ) -> (StateGuard<'a>, Time) {
     let Request { id, caller, .. } = request;
+    let _caller_scope = Caller { peer: caller, request: id }.enter();
     let invocation = Invocation { id, object, method: request.method.clone(), caller };
     let mut lifetime = request.is_cancelled.then(|| CallLifetime::new(node.shared(), request.deadline, true));
     let result = match catch_panic(|| invocation.object.start(node, request, &mut lifetime)).flatten() {
@@ -94,7 +96,7 @@ impl Invocation {
             if shared.has_reply_backlog.load(Relaxed) {
                 ready!(poll_reply_capacity(&node, id, !self.object.defers_start, context.waker()));
             }
-            let start = shared.runtime.now();
+            let (start, _caller_scope) = (shared.runtime.now(), Caller { peer: self.caller, request: id }.enter());
             let result = self.poll_handler(&node, &mut future, context);
             self.check_duration(&node, start);
             result

@@ -2,13 +2,20 @@
 
 mod blocking;
 mod buffer;
+mod caller;
+mod counted;
+mod descriptor;
 mod file;
 mod file_check;
+mod file_options;
+mod file_writer;
+mod peer_semaphore;
 mod relay;
 mod release;
 mod save;
 mod sender;
 mod source;
+mod writeback;
 mod writer;
 
 use std::fs::File;
@@ -26,6 +33,11 @@ use tercet_proto::{StreamId, Time};
 use tokio::io::{AsyncBufRead, AsyncRead, ReadBuf};
 use tokio::task::coop;
 
+pub(crate) use self::caller::Caller;
+use self::counted::CountedSource;
+use self::descriptor::OpenFile;
+pub use self::file_options::FileOptions;
+use self::file_writer::FileWriter;
 pub use self::relay::Upstream;
 pub(crate) use self::sender::spawn_sender;
 pub(crate) use self::source::Source;
@@ -82,6 +94,7 @@ pub struct ByteStream(Box<Inner>);
 struct Inner {
     /// Serialization takes the source through a shared reference.
     origin: Mutex<Origin>,
+    length: Option<u64>,
     /// The rest of a chunk that was read partially.
     unread: Bytes,
     /// Whether a local source has returned any bytes.
@@ -111,7 +124,11 @@ impl ByteStream {
         Self::new(Origin::Local(Source::Reader { reader: Box::pin(reader), allocator: Default::default() }))
     }
 
-    /// Opens the file at `path`, and creates a stream of its bytes.
+    /// Opens the file at `path`, and creates a stream of its bytes, as [`from_file`](Self::from_file) does. [`FileOptions`]
+    /// selects a range, or declares the file immutable.
+    ///
+    /// In a handler, it waits while the caller's streams hold their share of the process's file descriptors: a third of
+    /// them, if no other peer holds any. The wait counts against the call's timeout.
     ///
     /// ```
     #[doc = include_str!("../../tests/doctest-prelude.txt")]
@@ -123,20 +140,19 @@ impl ByteStream {
     /// # Ok(()) });
     /// ```
     pub async fn open(path: impl AsRef<Path>) -> io::Result<Self> {
-        let path = path.as_ref().to_owned();
-        blocking::run_job(move |_| File::open(&path).map(Self::from_file).map_err(|error| file::add_path(error, &path)))
-            .await
+        FileOptions::new().open(path).await
     }
 
     /// Creates a stream of the bytes of `file`, from its current position. It includes what is appended before its
-    /// end is read, and fails if the file was truncated or rewritten meanwhile. To tell these apart, the file is read a second time,
-    /// unless it is on a disk and its times have not changed since five minutes before this call. A new modification time at
+    /// end is read, and fails if the file was truncated or rewritten meanwhile. To tell these apart, the file is read a second time;
+    /// [`FileOptions::immutable`] avoids that. A new modification time at
     /// the same length, as from `touch`, also fails the stream, since it looks like an overwrite that is still under way.
     ///
     /// The stream advances the position, and fails if a [clone](File::try_clone) moves it meanwhile. Streams that overlap
     /// must each [`open`](Self::open) the file.
     pub fn from_file(file: File) -> Self {
-        Self::new(Origin::Local(Source::File(Box::new(file::FileReader::new(file)))))
+        let metadata = file.metadata().ok();
+        Self::new(Origin::Local(Source::File(Box::new(file::FileReader::new(OpenFile::new(file), metadata)))))
     }
 
     /// Creates a stream from chunks, without copying them. Chunk boundaries are not preserved.
@@ -164,6 +180,36 @@ impl ByteStream {
         (writer, Self::from_stream(reader))
     }
 
+    /// Declares that the rest of the stream has `length` bytes. The stream fails if its source yields another number.
+    ///
+    /// The receiver can read the [`length`](Self::length) at once, and nodes that have more transfers than their link can
+    /// carry send the shorter ones first. The last chunk is held until the source has ended, so a receiver that has read
+    /// `length` bytes has a complete stream.
+    ///
+    /// ```
+    #[doc = include_str!("../../tests/doctest-prelude.txt")]
+    /// let mut stream = ByteStream::from_reader(&b"artifact"[..]).with_length(7);
+    /// assert_eq!(stream.length(), Some(7));
+    /// assert!(stream.chunk().await.is_err());
+    /// # Ok(()) });
+    /// ```
+    #[must_use]
+    pub fn with_length(self, length: u64) -> Self {
+        let is_read = self.0.is_read || self.find_upstream().is_some();
+        let mut stream =
+            Self::new(Origin::Local(Source::Counted(Box::new(CountedSource::new(self.into_source(), length)))));
+        stream.0.is_read = is_read;
+        stream
+    }
+
+    /// Returns the declared number of bytes, including those that were already read.
+    ///
+    /// Bytes in memory, an [immutable](FileOptions::immutable) file and a [range](FileOptions::range) with an end declare
+    /// it by themselves. Another file does not, since it may grow. A peer of release 0.3 declares none.
+    pub fn length(&self) -> Option<u64> {
+        self.0.length
+    }
+
     /// Returns the next non-empty chunk without copying it, or `None` after the last byte. It is cancel safe.
     pub async fn chunk(&mut self) -> io::Result<Option<Bytes>> {
         std::future::poll_fn(|context| self.poll_chunk(context)).await
@@ -174,6 +220,9 @@ impl ByteStream {
     /// The file appears, or replaces an earlier one, only once it is complete and synchronized to disk. If the stream
     /// fails or this future is dropped before that, nothing is left behind. A drop never changes the file afterwards, but
     /// one after the rename has begun leaves the complete new file. The directory must be readable.
+    ///
+    /// The file is synchronized while it is written, so a slow disk slows the sender. A stream that a handler has received
+    /// waits for file descriptors as [`open`](Self::open) does.
     ///
     /// Symbolic links are followed. A device, pipe, socket or link to a file descriptor is refused. A replaced file keeps
     /// its owner, group and permissions as far as this process can set them, and never gains a reader.
@@ -197,7 +246,13 @@ impl ByteStream {
     /// the number of bytes written. A regular file does not change after this future is dropped, so the drop waits for a
     /// write that is under way. That has at most 1 MiB.
     pub async fn write_to_file(self, file: File) -> io::Result<(File, u64)> {
-        file::write_stream(self, file, true).await
+        self.write_with_sync(file, false).await
+    }
+
+    /// Like [`write_to_file`](Self::write_to_file), but synchronizes the regular `file` while it is written and at the end,
+    /// as [`save`](Self::save) does. It does not synchronize the file's directory.
+    pub async fn write_to_file_and_sync(self, file: File) -> io::Result<(File, u64)> {
+        self.write_with_sync(file, true).await
     }
 
     /// Returns `None` unless this stream was received. For the Python package.
@@ -209,7 +264,12 @@ impl ByteStream {
 
     /// Takes ownership of the incoming stream `id`.
     pub(crate) fn new_incoming(node: &Node, id: StreamId) -> Self {
-        Self::new(Origin::Remote(Arc::new(Receiver { node: node.clone(), id, parent: OnceLock::new() })))
+        Self::new(Origin::Remote(Arc::new(Receiver {
+            node: node.clone(),
+            id,
+            caller: Caller::find_current(),
+            parent: OnceLock::new(),
+        })))
     }
 
     /// Creates a stream that is at its end, and cannot be sent as if it were empty.
@@ -243,8 +303,26 @@ impl ByteStream {
         }
     }
 
+    /// Returns the call that has delivered this stream, or else the one whose handler is running.
+    fn find_caller(&self) -> Option<Caller> {
+        self.find_upstream().and_then(|upstream| upstream.find_caller()).or_else(Caller::find_current)
+    }
+
+    async fn write_with_sync(self, file: File, is_durable: bool) -> io::Result<(File, u64)> {
+        let peer = self.find_caller().map(|caller| caller.peer);
+        FileWriter { file: OpenFile::new(file).into(), is_shared: true, is_durable, peer }
+            .write_and_return_file(self)
+            .await
+    }
+
+    /// Returns a source of the rest of the stream.
+    fn into_source(self) -> Source {
+        self.take_source().unwrap_or_else(|_| Source::Stream(Box::pin(self)))
+    }
+
     fn new(origin: Origin) -> Self {
         Self(Box::new(Inner {
+            length: if let Origin::Local(source) = &origin { source.declared_length() } else { None },
             origin: Mutex::new(origin),
             unread: Bytes::new(),
             is_read: false,
@@ -337,6 +415,8 @@ impl AsyncRead for ByteStream {
 struct Receiver {
     node: Node,
     id: StreamId,
+    /// The call whose handler has received the stream.
+    caller: Option<Caller>,
     /// Present in the result of a nested call.
     parent: OnceLock<Mutex<Box<ParentWatch>>>,
 }
@@ -344,7 +424,7 @@ struct Receiver {
 impl Receiver {
     fn poll_chunk(&self, context: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
         let budget = ready!(coop::poll_proceed(context));
-        let Self { node, id, parent } = self;
+        let Self { node, id, parent, .. } = self;
         let result = match parent.get().map(|parent| parent.lock().poll_cancelled(context)) {
             Some(Poll::Ready(())) => {
                 Err(StreamError::Aborted("the call of the handler that reads it was cancelled".into()))

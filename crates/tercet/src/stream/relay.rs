@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use tercet_proto::{StreamId, Time};
 use tokio::time::{Sleep, sleep};
 
-use super::Receiver;
+use super::{Caller, Receiver};
 use crate::shared::Shared;
 
 /// How often a stream passes on the progress of its receiver, or reports that of its source.
@@ -43,6 +43,10 @@ impl Upstream {
         let Some(receiver) = self.0.upgrade() else { return false };
         receiver.node.shared().update(|state| state.endpoint.stream(receiver.id).record_relay_progress(age));
         true
+    }
+
+    pub(super) fn find_caller(&self) -> Option<Caller> {
+        self.0.upgrade()?.caller
     }
 
     /// Records that the task of `context` reads this stream, or data that came from it.

@@ -10,8 +10,10 @@ use parking_lot::Mutex;
 use tempfile::TempPath;
 
 use super::ByteStream;
-use super::blocking::{Cancellation, run_job};
-use super::file::{add_path, write_stream};
+use super::blocking::{Cancellation, run_disk_job};
+use super::descriptor::OpenFile;
+use super::file::add_path;
+use super::file_writer::FileWriter;
 
 pub(super) async fn save_stream(
     stream: ByteStream,
@@ -19,14 +21,22 @@ pub(super) async fn save_stream(
     is_durable: bool,
     is_replaced: Arc<Mutex<bool>>,
 ) -> io::Result<u64> {
-    let target = std::path::absolute(path)?;
-    let (file, replacement) = run_job(|_| Replacement::create(target)).await.map_err(|error| add_path(error, path))?;
-    // A drop removes the temporary file at once, even if a job still has it.
-    let _guard = scopeguard::guard(replacement.temporary_path.clone(), |name| drop(name.lock().take()));
-    let (file, length) = write_stream(stream, file, false).await?;
-    let synchronize_file = move |file: &File| if is_durable { file.sync_all() } else { Ok(()) };
-    let commit = run_job(move |cancellation| replacement.commit(&file, synchronize_file, &is_replaced, cancellation));
-    commit.await.map(|()| length).map_err(|error| add_path(error, path))
+    let (target, caller) = (std::path::absolute(path)?, stream.find_caller());
+    // One descriptor is the file's, and one its directory's.
+    let demand = caller.map(|caller| caller.create_demand(2));
+    let creation = OpenFile::open(demand, move || Replacement::create(target.clone()));
+    let (file, replacement) = creation.await.map_err(|error| add_path(error, path))?;
+    let mut writer =
+        FileWriter { file: file.into(), is_shared: false, is_durable, peer: caller.map(|caller| caller.peer) };
+    let _guard = replacement.guard_temporary_path();
+    let length = writer.write_stream(stream).await?;
+    let FileWriter { file, peer, .. } = writer;
+    let commit = move |cancellation: &_| {
+        let synchronize_file = |file: &File| if is_durable { file.sync_all() } else { Ok(()) };
+        let _guard = replacement.guard_temporary_path();
+        replacement.commit(&file, synchronize_file, &is_replaced, cancellation)
+    };
+    run_disk_job(peer, commit).await.map(|()| length).map_err(|error| add_path(error, path))
 }
 
 struct Replacement {
@@ -58,6 +68,11 @@ impl Replacement {
         Ok((file, Self { path, directory, temporary_path: Arc::new(Some(name).into()) }))
     }
 
+    /// The result's drop removes the temporary name, even if a job still has it. That is quick while the file is open.
+    fn guard_temporary_path(&self) -> impl Drop + use<> {
+        scopeguard::guard(self.temporary_path.clone(), |name| drop(name.lock().take()))
+    }
+
     fn commit(
         self,
         file: &File,
@@ -66,23 +81,29 @@ impl Replacement {
         cancellation: &Cancellation,
     ) -> io::Result<()> {
         let Self { path, directory, temporary_path } = self;
-        if let Some(metadata) = find_regular_file(&path)? {
-            copy_access_rights(&path, &metadata, file)?;
-        }
-        synchronize_file(file)?;
+        // With `fs.protected_hardlinks`, only the file's owner can link it, so this precedes the change of owner.
         #[cfg(target_os = "linux")]
         if temporary_path.lock().is_none() {
             cancellation.run_effect(|| {
                 *temporary_path.lock() = Some(linux::link_unnamed_file(file, get_directory(&path))?);
                 Ok(())
             })?;
-            // Without a journal, nothing else writes the link count, and recovery removes a file whose count is 0.
-            synchronize_file(file)?;
         }
+        let earlier_metadata = find_regular_file(&path)?;
+        earlier_metadata.iter().try_for_each(|metadata| copy_access_rights(&path, metadata, file))?;
+        // This follows the link: without a journal, nothing else writes the link count, and recovery removes a file whose count is 0.
+        synchronize_file(file)?;
+        // A drop waits for the rename, which must therefore not free a large file.
+        #[cfg(target_os = "linux")]
+        let _earlier_file = earlier_metadata.and_then(|metadata| linux::pin_large_file(&path, &metadata));
         let mut is_replaced = is_replaced.lock();
         cancellation.run_effect(|| {
             let temporary_path = temporary_path.lock().take().ok_or(ErrorKind::NotFound)?;
-            temporary_path.persist(&path).map_err(|error| error.error)
+            temporary_path.persist(&path).map_err(|error| {
+                // In a sticky directory, only the file's owner can remove the temporary name.
+                _ = fchown(file, Some(rustix::process::geteuid().as_raw()), None);
+                error.error
+            })
         })?;
         *is_replaced = true;
         drop(is_replaced);
@@ -140,6 +161,7 @@ mod linux {
     use rustix::io::Errno;
 
     use super::*;
+    use crate::stream::descriptor::MAX_INLINE_CLOSE_BYTES;
 
     const ACCESS_LIST_NAME: &str = "system.posix_acl_access";
     const MAX_ATTRIBUTE_BYTES: usize = 64 * 1024;
@@ -162,6 +184,11 @@ mod linux {
         let source = format_descriptor_path(file);
         let create_link = |name: &Path| Ok(fs::linkat(CWD, &source, CWD, name, AtFlags::SYMLINK_FOLLOW)?);
         Ok(tempfile::Builder::new().make_in(directory, create_link)?.into_temp_path())
+    }
+
+    pub fn pin_large_file(path: &Path, metadata: &Metadata) -> Option<OpenFile> {
+        let open_path = || fs::open(path, OFlags::PATH | OFlags::CLOEXEC, fs::Mode::empty()).ok().map(File::from);
+        (metadata.len() > MAX_INLINE_CLOSE_BYTES).then(open_path).flatten().map(OpenFile::new)
     }
 
     fn format_descriptor_path(file: &File) -> PathBuf {

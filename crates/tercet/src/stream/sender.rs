@@ -24,7 +24,7 @@ impl ByteStream {
     #[doc(hidden)]
     pub fn observe_end(self) -> (Self, oneshot::Receiver<StreamError>) {
         let (observer, receiver) = oneshot::channel();
-        (Self::new(Origin::Local(Source::Observed(Box::new((Source::Stream(Box::pin(self)), observer))))), receiver)
+        (Self::new(Origin::Local(Source::Observed(Box::new((self.into_source(), observer))))), receiver)
     }
 }
 
@@ -46,7 +46,7 @@ pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
         return drop(shared.runtime.spawn(sender.run_observed(observer)));
     }
     // Bytes that are in memory and fit the initial credit need no task.
-    let can_poll_here = match &sender.source {
+    let can_poll_here = match sender.source.get_producer() {
         Source::Bytes(_) => true,
         Source::File(reader) => reader.is_regular() && Handle::try_current().is_ok(),
         _ => false,
@@ -117,7 +117,7 @@ impl Sender {
             let Poll::Ready(chunk) = relay.observe_source(|| source.poll_chunk(context, capacity)) else {
                 relay.is_source_pending = true;
                 // Only a file's read keeps its buffer while it is pending.
-                let held_bytes = if matches!(source, Source::File(_)) { capacity } else { 0 };
+                let held_bytes = if matches!(source.get_producer(), Source::File(_)) { capacity } else { 0 };
                 shared.update(|state| state.endpoint.stream(id).reserve_capacity(held_bytes));
                 return Poll::Pending;
             };

@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 use tokio::task::coop;
 
 use super::buffer::BufferAllocator;
+use super::counted::CountedSource;
 use super::file::FileReader;
 use crate::StreamError;
 
@@ -23,6 +24,7 @@ pub(crate) enum Source {
     },
     File(Box<FileReader>),
     Stream(Pin<Box<dyn Stream<Item = io::Result<Bytes>> + Send>>),
+    Counted(Box<CountedSource>),
     /// The sender takes it apart, and reports how the stream has ended.
     Observed(Box<(Source, oneshot::Sender<StreamError>)>),
     /// Keeps a failed source from reporting end-of-file on the next read.
@@ -32,20 +34,43 @@ pub(crate) enum Source {
 impl Source {
     /// Whether its chunks come from the application.
     pub(super) fn has_foreign_chunks(&self) -> bool {
-        matches!(self, Self::Bytes(_) | Self::Stream(_))
+        matches!(self.get_producer(), Self::Bytes(_) | Self::Stream(_))
     }
 
-    pub(crate) fn expected_length(&self) -> Option<u64> {
+    /// Returns the source without the wrappers that only count or observe it.
+    pub(super) fn get_producer(&self) -> &Self {
+        match self {
+            Self::Counted(counted) => counted.source.get_producer(),
+            Self::Observed(observed) => observed.0.get_producer(),
+            _ => self,
+        }
+    }
+
+    /// The number of bytes that it yields unless it fails. Valid before the first read.
+    pub(crate) fn declared_length(&self) -> Option<u64> {
         match self {
             Self::Bytes(bytes) => Some(bytes.len() as u64),
-            Self::File(reader) => reader.expected_length,
+            Self::Counted(counted) => Some(counted.length),
+            Self::Observed(observed) => observed.0.declared_length(),
             _ => None,
+        }
+    }
+
+    /// Also has the length of a file that may grow. Valid before the first read.
+    pub(crate) fn expected_length(&self) -> Option<u64> {
+        match self {
+            Self::File(reader) => reader.expected_length,
+            _ => self.declared_length(),
         }
     }
 
     /// Whether the end is known without another read.
     pub(super) fn is_exhausted(&self) -> bool {
-        matches!(self, Self::Bytes(bytes) if bytes.is_empty())
+        match self {
+            Self::Bytes(bytes) => bytes.is_empty(),
+            Self::Counted(counted) => counted.is_exhausted(),
+            _ => false,
+        }
     }
 
     /// Returns a non-empty chunk, or `None` at the end. A reader or file is read for at most `max_length` bytes.
@@ -82,6 +107,7 @@ impl Source {
                     chunk => break chunk.unwrap_or_default(),
                 }
             },
+            Self::Counted(counted) => ready!(counted.poll_read(context, max_length))?,
             Self::Observed(observed) => return observed.0.poll_bytes(context, max_length),
             Self::Failed(kind) => return Poll::Ready(Err(io::Error::other(format!("an earlier read failed: {kind}")))),
         }))

@@ -9,7 +9,7 @@ use std::sync::mpsc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use futures_util::FutureExt;
+use futures_util::{FutureExt, StreamExt, stream};
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 use rustix::process::{Uid, geteuid};
 use tercet::ByteStream;
@@ -134,6 +134,47 @@ fn save_keeps_owner_group_and_mode_or_narrows_the_mode() -> Result<()> {
     save_without_privileges(&path)?;
     assert_eq!(read_access()?.2, if other_id.is_some() { 0o600 } else { 0o660 });
     Ok(())
+}
+
+#[test]
+fn save_keeps_the_owner_with_no_capability_but_chown() -> Result<()> {
+    use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("artifact");
+    fs::write(&path, "earlier")?;
+    let owner = if geteuid().is_root() { OTHER_ID } else { geteuid().as_raw() };
+    chown(&path, Some(owner), None)?;
+    let save_file = || {
+        let set = if geteuid().is_root() { CapabilitySet::CHOWN } else { CapabilitySet::empty() };
+        set_capabilities(None, CapabilitySets { effective: set, permitted: set, inheritable: CapabilitySet::empty() })?;
+        Builder::new_current_thread().build()?.block_on(create_stream().save(&path))
+    };
+    assert_eq!(std::thread::scope(|scope| scope.spawn(save_file).join().unwrap())?, 3);
+    assert_eq!(path.metadata()?.uid(), owner);
+    Ok(())
+}
+
+#[test]
+fn aborted_save_frees_its_file_on_the_blocking_pool() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let is_file_open = || {
+        let mut targets = fs::read_dir("/proc/self/fd").unwrap().flatten().flat_map(|entry| entry.path().read_link());
+        targets.any(|target| target.parent() == Some(directory.path()))
+    };
+    Builder::new_current_thread().enable_all().max_blocking_threads(1).build()?.block_on(async {
+        let (sender, receiver) = mpsc::channel::<()>();
+        let fail_behind_blocker = async {
+            tokio::task::yield_now().await;
+            spawn_blocking(move || receiver.recv());
+            Err(std::io::Error::other("aborted"))
+        };
+        let chunks = stream::iter([Ok(generate_bytes(2 << 20))]).chain(stream::once(fail_behind_blocker));
+        ByteStream::from_stream(chunks).save(directory.path().join("artifact")).await.unwrap_err();
+        assert!(is_file_open());
+        drop(sender);
+        wait_until(|| !is_file_open()).await;
+        Ok(())
+    })
 }
 
 #[tokio::test]

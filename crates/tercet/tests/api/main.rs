@@ -4,6 +4,7 @@ mod administration;
 mod bad_input;
 mod calls;
 mod deadlines;
+mod declarations;
 mod dynamic;
 mod evolution;
 mod files;

@@ -1,0 +1,122 @@
+//! The file descriptors of streams: how many a peer's calls may hold, and where they are closed.
+
+use std::fs::{File, Metadata};
+use std::io;
+use std::ops::Deref;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rustix::io::Errno;
+use rustix::process::{Resource, getrlimit};
+use tercet_proto::RacyLazy;
+use tokio::runtime::Handle;
+
+use super::blocking::{run_job, spawn_job};
+use super::peer_semaphore::{Demand, PeerSemaphore, Permit};
+use crate::process_local::ProcessLocal;
+
+/// The kernel frees a removed file of this length in well under a millisecond.
+pub(super) const MAX_INLINE_CLOSE_BYTES: u64 = 1024 * 1024;
+/// Nothing reports that a connection or the application has closed a descriptor.
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+static BUDGET: RacyLazy<ProcessLocal<Budget>> = RacyLazy::new(ProcessLocal::new);
+
+#[derive(Default)]
+struct Budget {
+    semaphore: PeerSemaphore,
+    /// The files that are open under a permit, and so will be closed.
+    open_count: AtomicUsize,
+}
+
+/// A file that is closed on another thread if that frees its content, which takes about a second for 4 GB.
+pub(super) struct OpenFile {
+    /// `None` only while it is dropped.
+    file: Option<Arc<File>>,
+    permit: Option<Permit>,
+}
+
+impl OpenFile {
+    /// Takes a file that the program has opened, and that no peer is charged for.
+    pub(super) fn new(file: impl Into<Arc<File>>) -> Self {
+        Self { file: Some(file.into()), permit: None }
+    }
+
+    /// Runs `open_file` on the blocking pool. With a `demand`, it first waits for its share of half of the process's
+    /// descriptors, and then for a free descriptor while other streams hold some.
+    pub(super) async fn open<T: Send + 'static>(
+        demand: Option<Demand>,
+        open_file: impl Fn() -> io::Result<(File, T)> + Clone + Send + 'static,
+    ) -> io::Result<(Self, T)> {
+        let Some(demand) = demand else {
+            return run_job(move |_| open_file().map(|(file, value)| (Self::new(file), value))).await;
+        };
+        let limit = getrlimit(Resource::Nofile).current.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX);
+        let budget = BUDGET.get();
+        let permit = budget.semaphore.acquire(limit.div_ceil(2), demand).await;
+        loop {
+            let open_file = open_file.clone();
+            match run_job(move |_| open_file()).await {
+                Ok((file, value)) => {
+                    budget.open_count.fetch_add(1, Relaxed);
+                    return Ok((Self { file: Some(file.into()), permit: Some(permit) }, value));
+                }
+                Err(error) if !is_lack_of_descriptors(&error) => return Err(error),
+                Err(error) if budget.open_count.load(Relaxed) == 0 || !permit.is_only_one_of_request() => {
+                    return Err(error);
+                }
+                // The runtime need not have a timer.
+                Err(_) => spawn_job(|| std::thread::sleep(RETRY_INTERVAL))?.await?,
+            }
+        }
+    }
+
+    /// Opens `path` for reading, like [`Self::open`].
+    pub(super) async fn open_path(demand: Option<Demand>, path: Arc<Path>) -> io::Result<(Self, Metadata)> {
+        Self::open(demand, move || File::open(&path).and_then(|file| file.metadata().map(|metadata| (file, metadata))))
+            .await
+    }
+
+    /// Whether descriptors are plentiful, so that a file which could be opened again may stay open.
+    pub(super) fn is_spare(&self) -> bool {
+        self.permit.as_ref().is_none_or(Permit::is_spare)
+    }
+
+    /// Returns `None` if the file is shared.
+    pub(super) fn into_file(mut self) -> Option<File> {
+        self.file.take().and_then(Arc::into_inner)
+    }
+}
+
+impl Deref for OpenFile {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        self.file.as_ref().expect("only `drop` and `into_file` take the file")
+    }
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        if self.permit.is_some() {
+            BUDGET.get().open_count.fetch_sub(1, Relaxed);
+        }
+        let Some(file) = self.file.take().and_then(Arc::into_inner) else { return };
+        if file.metadata().is_ok_and(|metadata| metadata.nlink() == 0 && metadata.len() > MAX_INLINE_CLOSE_BYTES) {
+            let permit = self.permit.take();
+            let close_file = move || drop((file, permit));
+            match Handle::try_current() {
+                Ok(_) => drop(spawn_job(close_file)),
+                Err(_) => drop(std::thread::Builder::new().spawn(close_file)),
+            }
+        }
+    }
+}
+
+fn is_lack_of_descriptors(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+}

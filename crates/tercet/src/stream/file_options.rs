@@ -1,0 +1,108 @@
+//! What a program can declare about the file of a stream.
+
+use std::fs::{File, Metadata};
+use std::io::{self, ErrorKind};
+use std::ops::{Bound, RangeBounds};
+use std::path::Path;
+use std::sync::Arc;
+
+use super::caller::Caller;
+use super::descriptor::OpenFile;
+use super::file::{FileReader, add_path};
+use super::peer_semaphore::Demand;
+use super::{ByteStream, Origin, Source};
+
+/// Creates streams of a range of a file, or of a file that does not change.
+///
+/// ```
+#[doc = include_str!("../../tests/doctest-prelude.txt")]
+/// # let path = tempfile::NamedTempFile::new()?;
+/// # std::fs::write(&path, "artifact")?;
+/// let mut stream = tercet::FileOptions::new().range(4..).immutable(true).open(&path).await?;
+/// assert_eq!(stream.length(), Some(4));
+/// assert_eq!(stream.chunk().await?.unwrap(), "fact");
+/// # Ok(()) });
+/// ```
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[must_use = "call `open` or `create_stream`"]
+pub struct FileOptions {
+    start: u64,
+    end: Option<u64>,
+    is_immutable: bool,
+}
+
+impl FileOptions {
+    /// Returns the options of [`ByteStream::open`]: the whole of a file that may change.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Selects the bytes at these offsets of a regular file, which must have them all when it is opened. A range with an
+    /// end declares the stream's [length](ByteStream::length).
+    pub fn range(self, range: impl RangeBounds<u64>) -> Self {
+        let start = match range.start_bound() {
+            Bound::Included(&start) => start,
+            Bound::Excluded(start) => start.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(end) => Some(end.saturating_add(1)),
+            Bound::Excluded(&end) => Some(end),
+            Bound::Unbounded => None,
+        };
+        Self { start, end, ..self }
+    }
+
+    /// Declares that the selected bytes of a regular file do not change until the stream ends, and that its path is not
+    /// removed or replaced meanwhile. This declares the stream's [length](ByteStream::length) too.
+    ///
+    /// The file is then read once instead of twice. When descriptors are scarce, [`open`](Self::open) keeps none between
+    /// reads, so any number of such streams can wait. **A change of the content is not detected.**
+    pub fn immutable(self, is_immutable: bool) -> Self {
+        Self { is_immutable, ..self }
+    }
+
+    /// Opens the file at `path`, like [`ByteStream::open`].
+    pub async fn open(self, path: impl AsRef<Path>) -> io::Result<ByteStream> {
+        let (path, caller) = (Arc::<Path>::from(path.as_ref()), Caller::find_current());
+        // Outside a handler, only a file that can be closed again waits, since the program may need all at once.
+        let local_demand = self.is_immutable.then_some(Demand { peer: None, request: None, count: 1 });
+        let demand = caller.map(|caller| caller.create_demand(1)).or(local_demand);
+        let create_stream = async {
+            let (file, metadata) = OpenFile::open_path(demand, path.clone()).await?;
+            let reader = match self == Self::default() {
+                true => FileReader::new(file, Some(metadata)),
+                false => self.create_reader(file, &metadata)?.with_path(path.clone(), &metadata, demand),
+            };
+            Ok(create_stream(reader))
+        };
+        create_stream.await.map_err(|error| add_path(error, &path))
+    }
+
+    /// Creates a stream of a regular file that is already open. It neither uses nor moves the file's position, so any
+    /// number of streams can share one `Arc<File>`.
+    pub fn create_stream(self, file: impl Into<Arc<File>>) -> io::Result<ByteStream> {
+        let file = OpenFile::new(file);
+        let metadata = file.metadata()?;
+        self.create_reader(file, &metadata).map(create_stream)
+    }
+
+    fn create_reader(self, file: OpenFile, metadata: &Metadata) -> io::Result<FileReader> {
+        let (Self { start, end, is_immutable }, length) = (self, metadata.len());
+        if !metadata.is_file() {
+            return Err(io::Error::new(ErrorKind::InvalidInput, "a range or an immutable file must be a regular file"));
+        }
+        if start > end.unwrap_or(length) || end > Some(length) {
+            let end = end.map(|end| end.to_string()).unwrap_or_default();
+            let message = format!("the range {start}..{end} is not within the file's {length} bytes");
+            return Err(io::Error::new(ErrorKind::InvalidInput, message));
+        }
+        Ok(FileReader::for_range(file, metadata, start, end.or(is_immutable.then_some(length)), is_immutable))
+    }
+}
+
+fn create_stream(reader: FileReader) -> ByteStream {
+    let length = reader.end.and(reader.expected_length);
+    let stream = ByteStream::new(Origin::Local(Source::File(Box::new(reader))));
+    if let Some(length) = length { stream.with_length(length) } else { stream }
+}

@@ -1,0 +1,132 @@
+//! Writes a stream to a file, on the blocking pool.
+
+use std::fs::File;
+use std::future::poll_fn;
+use std::io::{self, Write};
+use std::os::unix::fs::FileTypeExt;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{OFlags, fcntl_getfl};
+
+use super::ByteStream;
+use super::blocking::{Cancellation, run_disk_job, run_job};
+use super::descriptor::OpenFile;
+use super::relay::{REPORT_INTERVAL, Relay, Upstream};
+use super::writeback::Writeback;
+use crate::NodeId;
+
+/// Each job of the blocking pool costs two switches of threads, so a write takes up to about this much.
+const MAX_BATCH_BYTES: usize = 1024 * 1024;
+/// A pipe that is writable takes this much without blocking.
+const PIPE_WRITE_BYTES: usize = 4096;
+
+pub(super) struct FileWriter {
+    pub file: Arc<OpenFile>,
+    /// If false, nobody reads `file` after a drop of the future, which then does not wait for a write.
+    pub is_shared: bool,
+    /// If true, at most about 1 MiB is left for the caller to synchronize.
+    pub is_durable: bool,
+    /// Who is charged for the threads, unless the stream's bytes come from another peer.
+    pub peer: Option<NodeId>,
+}
+
+impl FileWriter {
+    /// Also synchronizes the rest of a durable file. Returns the file and the number of bytes written.
+    pub(super) async fn write_and_return_file(mut self, stream: ByteStream) -> io::Result<(File, u64)> {
+        let length = self.write_stream(stream).await?;
+        if self.is_durable {
+            let file = self.file.clone();
+            run_disk_job(self.peer, move |_| file.sync_all()).await?;
+        }
+        let file = Arc::into_inner(self.file).and_then(OpenFile::into_file);
+        Ok((file.expect("every job that shared the file has returned"), length))
+    }
+
+    /// Returns the number of bytes written.
+    pub(super) async fn write_stream(&mut self, mut stream: ByteStream) -> io::Result<u64> {
+        let (mut length, mut relay, is_shared) = (0, Relay::default(), self.is_shared);
+        let is_regular = !is_shared || self.file.metadata().is_ok_and(|metadata| metadata.is_file());
+        let mut writeback = (self.is_durable && is_regular).then(|| Writeback::new(self.file.clone()));
+        while let Some(batch) = read_batch(&mut stream, &mut relay).await? {
+            let batch_bytes = batch.iter().map(|chunk| chunk.len() as u64).sum();
+            length += batch_bytes;
+            let (file, upstreams) = (self.file.clone(), relay.list_upstreams());
+            self.peer = upstreams.iter().find_map(Upstream::find_caller).map(|caller| caller.peer).or(self.peer);
+            if !is_regular {
+                run_job(move |cancellation| write_to_pipe(&file, &batch, &upstreams, cancellation)).await?;
+                continue;
+            }
+            if let Some(writeback) = &mut writeback {
+                writeback.reserve_bytes(batch_bytes, self.peer).await?;
+            }
+            run_disk_job(self.peer, move |cancellation| write_to_regular_file(&file, &batch, is_shared, cancellation))
+                .await?;
+        }
+        if let Some(writeback) = writeback {
+            writeback.finish(self.peer).await?;
+        }
+        Ok(length)
+    }
+}
+
+/// Waits for one chunk, and adds those that are ready. Returns `None` at the end of `stream`.
+async fn read_batch(stream: &mut ByteStream, relay: &mut Relay) -> io::Result<Option<Vec<Bytes>>> {
+    let Some(chunk) = poll_fn(|context| relay.observe_source(|| stream.poll_chunk(context))).await? else {
+        return Ok(None);
+    };
+    let (mut batch_bytes, mut batch) = (chunk.len(), vec![chunk]);
+    while batch_bytes < MAX_BATCH_BYTES
+        && let Poll::Ready(Some(chunk)) =
+            poll_fn(|context| Poll::Ready(relay.observe_source(|| stream.poll_chunk(context)))).await?
+    {
+        batch_bytes += chunk.len();
+        batch.push(chunk);
+    }
+    Ok(Some(batch))
+}
+
+fn write_to_regular_file(
+    mut file: &File,
+    batch: &[Bytes],
+    is_shared: bool,
+    cancellation: &Cancellation,
+) -> io::Result<()> {
+    batch.iter().flat_map(|chunk| chunk.chunks(MAX_BATCH_BYTES)).try_for_each(|bytes| match is_shared {
+        true => cancellation.run_effect(|| file.write_all(bytes)),
+        false => cancellation.check_active().and_then(|()| file.write_all(bytes)),
+    })
+}
+
+/// Also for a socket or device. The progress of its reader counts for `upstreams`, and a drop does not wait for that reader.
+fn write_to_pipe(
+    mut file: &File,
+    batch: &[Bytes],
+    upstreams: &[Upstream],
+    cancellation: &Cancellation,
+) -> io::Result<()> {
+    let timeout = Timespec::try_from(REPORT_INTERVAL).map_err(io::Error::other)?;
+    // Some devices are never reported as writable, nor is the read end of a pipe.
+    let can_poll =
+        file.metadata()?.file_type().is_fifo() && fcntl_getfl(file)?.intersects(OFlags::WRONLY | OFlags::RDWR);
+    let (mut reported_at, mut unread_bytes) = (Instant::now(), None);
+    let mut parts = batch.iter().flat_map(|chunk| chunk.chunks(PIPE_WRITE_BYTES)).peekable();
+    while parts.peek().is_some() {
+        let is_writable = !can_poll
+            || rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(file, PollFlags::OUT)], Some(&timeout)))? > 0;
+        cancellation.check_active()?;
+        let has_progress = match parts.next_if(|_| is_writable) {
+            Some(bytes) => file.write_all(bytes).map(|()| true)?,
+            // A pipe becomes writable only once a whole page was read.
+            None => std::mem::replace(&mut unread_bytes, rustix::io::ioctl_fionread(file).ok()) != unread_bytes,
+        };
+        if has_progress && reported_at.elapsed() >= REPORT_INTERVAL {
+            reported_at = Instant::now();
+            upstreams.iter().for_each(|upstream| _ = upstream.record_progress(Duration::ZERO));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,242 @@
+//! A semaphore of which no peer can take every permit.
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use crate::NodeId;
+
+/// A peer gets a permit while it holds fewer than this many times the free ones: two thirds of all, if it is alone.
+const SHARE_FACTOR: usize = 2;
+
+/// `None` stands for the local program.
+type Peer = Option<NodeId>;
+/// Tells the calls of one peer apart.
+type RequestKey = u64;
+
+/// Serves the waiting peers round-robin, and the waiters of each peer in order.
+#[derive(Default)]
+pub(super) struct PeerSemaphore(Mutex<State>);
+
+#[derive(Clone, Copy)]
+pub(super) struct Demand {
+    pub peer: Peer,
+    /// The call that may hold this permit while it waits for another.
+    pub request: Option<RequestKey>,
+    pub count: usize,
+}
+
+/// Releases its permits, or leaves the queue, on drop.
+pub(super) struct Permit {
+    semaphore: &'static PeerSemaphore,
+    demand: Demand,
+    ticket: u64,
+}
+
+#[derive(Default)]
+struct State {
+    capacity: usize,
+    held_count: usize,
+    next_ticket: u64,
+    accounts: FxHashMap<Peer, Account>,
+    /// The peers whose account `is_queued`.
+    queue: VecDeque<Peer>,
+}
+
+#[derive(Default)]
+struct Account {
+    held_count: usize,
+    held_counts_by_request: FxHashMap<RequestKey, usize>,
+    /// The one call that may exceed the share. Calls that each hold a permit and need another would otherwise deadlock.
+    exempt_request: Option<RequestKey>,
+    /// In ascending order of their tickets.
+    waiters: VecDeque<Waiter>,
+    is_queued: bool,
+}
+
+struct Waiter {
+    ticket: u64,
+    demand: Demand,
+    sender: oneshot::Sender<()>,
+}
+
+impl PeerSemaphore {
+    /// Waits until the share of `demand.peer` in `capacity` has room. `capacity` replaces that of earlier calls.
+    pub(super) async fn acquire(&'static self, capacity: usize, demand: Demand) -> Permit {
+        let (sender, receiver) = oneshot::channel();
+        let permit = {
+            let state = &mut *self.0.lock();
+            (state.capacity, state.next_ticket) = (capacity, state.next_ticket + 1);
+            let (ticket, account) = (state.next_ticket, state.accounts.entry(demand.peer).or_default());
+            account.waiters.push_back(Waiter { ticket, demand, sender });
+            if !std::mem::replace(&mut account.is_queued, true) {
+                state.queue.push_back(demand.peer);
+            }
+            state.grant_permits(demand.peer);
+            Permit { semaphore: self, demand, ticket }
+        };
+        _ = receiver.await;
+        permit
+    }
+}
+
+impl Permit {
+    /// Whether at most half of the capacity is in use.
+    pub(super) fn is_spare(&self) -> bool {
+        let state = self.semaphore.0.lock();
+        state.held_count <= state.capacity / 2
+    }
+
+    /// Whether its call holds no other permit.
+    pub(super) fn is_only_one_of_request(&self) -> bool {
+        let (state, Demand { peer, request, count }) = (self.semaphore.0.lock(), self.demand);
+        request.is_none_or(|request| state.accounts[&peer].held_counts_by_request[&request] == count)
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let (state, peer) = (&mut *self.semaphore.0.lock(), self.demand.peer);
+        let account = state.accounts.get_mut(&peer).expect("an account outlives its permits and waiters");
+        match account.waiters.binary_search_by_key(&self.ticket, |waiter| waiter.ticket) {
+            Ok(index) => drop(account.waiters.remove(index)),
+            Err(_) => {
+                account.release(self.demand);
+                state.held_count -= self.demand.count;
+            }
+        }
+        if account.held_count == 0 && !account.is_queued {
+            state.accounts.remove(&peer);
+        }
+        state.grant_permits(peer);
+    }
+}
+
+impl State {
+    fn grant_permits(&mut self, changed_peer: Peer) {
+        let mut refusal_count = 0;
+        while refusal_count < self.queue.len()
+            && let free_count @ 1.. = self.capacity.saturating_sub(self.held_count)
+            && let Some(peer) = self.queue.pop_front()
+        {
+            let account = self.accounts.get_mut(&peer).expect("a queued peer has an account");
+            let granted_count = if account.held_count < SHARE_FACTOR * free_count { account.grant(0) } else { None };
+            self.held_count += granted_count.unwrap_or(0);
+            account.is_queued = !account.waiters.is_empty();
+            if granted_count.is_some() && peer != changed_peer {
+                self.held_count += account.grant_to_exempt_request();
+            }
+            if account.is_queued {
+                self.queue.push_back(peer);
+                refusal_count = if granted_count.is_some() { 0 } else { refusal_count + 1 };
+            } else if account.held_count == 0 {
+                self.accounts.remove(&peer);
+            }
+        }
+        self.held_count += self.accounts.get_mut(&changed_peer).map_or(0, Account::grant_to_exempt_request);
+    }
+}
+
+impl Account {
+    /// Returns the number of permits that the waiter at `index` has received.
+    fn grant(&mut self, index: usize) -> Option<usize> {
+        let Waiter { demand, sender, .. } = self.waiters.remove(index)?;
+        self.held_count += demand.count;
+        if let Some(request) = demand.request {
+            *self.held_counts_by_request.entry(request).or_default() += demand.count;
+        }
+        _ = sender.send(());
+        Some(demand.count)
+    }
+
+    /// Returns the number of permits granted. If no call is exempt, the first that holds a permit and waits becomes so.
+    fn grant_to_exempt_request(&mut self) -> usize {
+        let mut granted_count = 0;
+        while !self.held_counts_by_request.is_empty()
+            && let Some(index) = self.waiters.iter().position(|waiter| self.may_exceed_share(waiter.demand.request))
+        {
+            self.exempt_request = self.waiters[index].demand.request;
+            granted_count += self.grant(index).unwrap_or(0);
+        }
+        granted_count
+    }
+
+    fn may_exceed_share(&self, request: Option<RequestKey>) -> bool {
+        match self.exempt_request {
+            Some(_) => request == self.exempt_request,
+            None => request.is_some_and(|request| self.held_counts_by_request.contains_key(&request)),
+        }
+    }
+
+    fn release(&mut self, demand: Demand) {
+        self.held_count -= demand.count;
+        let Some(request) = demand.request else { return };
+        let held_count = self.held_counts_by_request.get_mut(&request).expect("a granted permit is counted");
+        *held_count -= demand.count;
+        if *held_count == 0 {
+            self.held_counts_by_request.remove(&request);
+            self.exempt_request.take_if(|exempt_request| *exempt_request == request);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
+
+    use super::*;
+    use crate::NodeKey;
+
+    const CAPACITY: usize = 9;
+
+    type Acquisition = MaybeDone<BoxFuture<'static, Permit>>;
+
+    fn start_acquisitions(
+        semaphore: &'static PeerSemaphore,
+        peer: Peer,
+        request_numbers: impl IntoIterator<Item = u64>,
+    ) -> Vec<Acquisition> {
+        let start_acquisition = |number| {
+            let demand = Demand { peer, request: Some(number), count: 1 };
+            maybe_done(semaphore.acquire(CAPACITY, demand).boxed())
+        };
+        let mut acquisitions = Vec::from_iter(request_numbers.into_iter().map(start_acquisition));
+        count_granted(&mut acquisitions);
+        acquisitions
+    }
+
+    fn count_granted(acquisitions: &mut [Acquisition]) -> usize {
+        acquisitions.iter_mut().filter_map(FutureExt::now_or_never).count()
+    }
+
+    fn create_semaphore_and_peers() -> (&'static PeerSemaphore, [Peer; 4]) {
+        (Box::leak(Box::default()), std::array::from_fn(|_| Some(NodeKey::generate().id())))
+    }
+
+    #[test]
+    fn greedy_peers_leave_permits_and_a_release_goes_to_the_peer_within_its_share() {
+        let (semaphore, peers) = create_semaphore_and_peers();
+        let mut acquisitions = peers.map(|peer| start_acquisitions(semaphore, peer, 0..100));
+        assert_eq!(acquisitions.each_mut().map(|own| count_granted(own)), [6, 2, 1, 0]);
+        acquisitions[0].drain(..2);
+        assert_eq!(acquisitions.each_mut().map(|own| count_granted(own)).iter().sum::<usize>(), CAPACITY);
+        assert_eq!((count_granted(&mut acquisitions[0]), count_granted(&mut acquisitions[3])), (4, 1));
+        drop(acquisitions);
+        let state = semaphore.0.lock();
+        assert_eq!((state.held_count, state.accounts.len(), state.queue.len()), (0, 0, 0));
+    }
+
+    #[test]
+    fn one_call_at_a_time_exceeds_the_share_if_calls_hold_permits_and_wait() {
+        let (semaphore, [peer, ..]) = create_semaphore_and_peers();
+        let mut first_permits = start_acquisitions(semaphore, peer, 0..7);
+        let mut further_permits = [0, 1, 6].map(|number| start_acquisitions(semaphore, peer, [number; 20]));
+        assert_eq!(further_permits.each_mut().map(|own| count_granted(own)), [20, 0, 0]);
+        further_permits[0].clear();
+        first_permits.remove(0);
+        assert_eq!(further_permits.each_mut().map(|own| count_granted(own)), [0, 20, 0]);
+    }
+}
