@@ -16,7 +16,7 @@ proved that datagrams work, and the link closed each connection again.
 | **A loss revokes the confirmation, and a loss in an unconfirmed batch suspends offload** | Chosen. It is one rule for gaps and timeouts. |
 
 **Fix.** `link/segmentation.rs`. A suspension lasts 16 datagrams, and eight times as many after each consecutive failure, up to 524,288.
-Between two namespaces that drop batches, 124,880 calls of 2,000 bytes at a depth of 8 had a p99 of 0.1 ms and a maximum of 48 ms, with no
-connection. A link grows from 656 to 664 bytes, which is the same chunk size in glibc.
+Between two namespaces that drop batches in one direction, calls of 2,000 bytes have a p50 of 0.0 to 0.1 ms and a maximum of 48 to 74 ms,
+with no connection. The same run on release 0.3.0 had 24 and 905 ms. A link grows from 656 to 664 bytes, which is the same chunk size in glibc.
 
 **Tests.** `rpc/tests/links/segmentation.rs`.

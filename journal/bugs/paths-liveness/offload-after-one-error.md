@@ -8,6 +8,6 @@ until it restarted.
 
 **Fix.** The socket reads that limit once. A batch that fails with either error is sent again as separate datagrams, so a route that
 really lacks offload costs one failed system call for each batch, and no state is inferred. A host makes 1.0 sends for each reply of
-12,000 bytes, before and after the error.
+12,000 bytes, before and after the error; release 0.3.0 made 9.0 after it.
 
 **Test.** `refused_batch_arrives_and_keeps_offload_for_other_destinations` in `driver/platform/udp.rs`.

@@ -1,0 +1,151 @@
+//! Runs processes of two releases. `scripts/check-upgrade` builds the previous one, and names it in `PREVIOUS_NODE`.
+
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::future::{join_all, try_join_all};
+use tercet::{Config, Node, Uri};
+use tercet_upgrade::{PeerRef, Scenario};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Release {
+    Previous,
+    Current,
+}
+
+struct Process {
+    index: u8,
+    uri: Uri,
+    child: Child,
+}
+
+impl Process {
+    async fn start(release: Release, index: u8, address: &str) -> Result<Self> {
+        let program = match release {
+            Release::Previous => std::env::var("PREVIOUS_NODE").context("PREVIOUS_NODE is not set")?,
+            Release::Current => env!("CARGO_BIN_EXE_tercet-upgrade").into(),
+        };
+        let mut command = Command::new(program);
+        command.args([&index.to_string(), address]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = command.kill_on_drop(true).spawn()?;
+        let mut lines = BufReader::new(child.stdout.take().context("the node has no output")?).lines();
+        let version = lines.next_line().await?.context("the node printed no version")?;
+        ensure!((version == env!("CARGO_PKG_VERSION")) == (release == Release::Current), "{release:?} is {version}");
+        Ok(Self { index, uri: lines.next_line().await?.context("the node printed no URI")?.parse()?, child })
+    }
+
+    /// Each node has a loopback address of its own, so that no other socket takes its port during a restart.
+    async fn start_triple(releases: [Release; 3], subnet: u8) -> Result<[Self; 3]> {
+        let start = async |index: u8| {
+            Self::start(releases[usize::from(index) - 1], index, &format!("127.77.{subnet}.{index}:0")).await
+        };
+        Ok([start(1).await?, start(2).await?, start(3).await?])
+    }
+
+    /// Starts `release` with the same key and address, after a shutdown or a kill.
+    async fn replace(&mut self, release: Release, is_killed: bool) -> Result<()> {
+        if is_killed {
+            self.child.kill().await?;
+        } else {
+            // This closes the node's input.
+            ensure!(self.child.wait().await?.success(), "node {} failed to shut down", self.index);
+        }
+        *self = Self::start(release, self.index, &self.uri.addresses()[0].to_string()).await?;
+        Ok(())
+    }
+}
+
+/// Runs `scenarios` at once, on the URIs of a giver, a recipient and a host.
+async fn run_scenarios(node: &Node, uris: &[Uri; 3], scenarios: &[Scenario]) -> Result<()> {
+    let giver: PeerRef = node.connect(&uris[0]).await?;
+    let calls = scenarios.iter().map(|&scenario| giver.give(scenario, uris[1].expose(), uris[2].expose()));
+    let errors: Vec<_> = join_all(calls).await.into_iter().filter(|outcome| *outcome != Ok(Ok(()))).collect();
+    if errors.is_empty() { Ok(()) } else { Err(anyhow!("{errors:#?}")) }
+}
+
+/// Waits until the host has released every log, and the recipient has no session but this node's.
+async fn wait_until_released(node: &Node, uris: &[Uri; 3]) -> Result<()> {
+    let (recipient, host): (PeerRef, PeerRef) = (node.connect(&uris[1]).await?, node.connect(&uris[2]).await?);
+    // A lazy gift can hold its object until its certificate expires.
+    let deadline = Instant::now() + 2 * Config::default().certificate_ttl;
+    loop {
+        let (log_count, (session_count, _)) = (host.count_logs().await?, recipient.count_sessions().await?);
+        if log_count == 0 && session_count == 1 {
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "{log_count} logs and {session_count} sessions remain");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+fn get_uris(processes: &[Process; 3]) -> [Uri; 3] {
+    processes.each_ref().map(|process| process.uri.clone())
+}
+
+async fn run_combination(combination: u8) -> Result<()> {
+    let releases = [1, 2, 4].map(|bit| if combination & bit == 0 { Release::Previous } else { Release::Current });
+    let processes = Process::start_triple(releases, combination).await?;
+    let (node, uris) = (Node::builder().start().await?, get_uris(&processes));
+    for sessions in ["new", "resumed"] {
+        let context = format!("giver, recipient and host are {releases:?}, with {sessions} sessions");
+        run_scenarios(&node, &uris, &Scenario::ALL).await.context(context.clone())?;
+        wait_until_released(&node, &uris).await.context(context)?;
+    }
+    let (_, resumed_count) = node.connect::<PeerRef>(&uris[1]).await?.count_sessions().await?;
+    ensure!(resumed_count > 0, "the recipient resumed no session with {releases:?}");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release; run scripts/check-upgrade"]
+async fn run_every_scenario_with_either_release_in_each_role() -> Result<()> {
+    for combinations in [0..4, 4..8] {
+        try_join_all(combinations.map(run_combination)).await?;
+    }
+    Ok(())
+}
+
+/// Peers keep the tickets of each predecessor, which name features that its successor may lack.
+async fn upgrade_and_roll_back(subnet: u8, is_killed: bool) -> Result<()> {
+    let mut processes = Process::start_triple([Release::Previous; 3], subnet).await?;
+    let uris = get_uris(&processes);
+    for release in [Release::Current, Release::Previous] {
+        for index in [2, 0, 1] {
+            let node = Node::builder().start().await?;
+            let load = async {
+                loop {
+                    // A restart may fail a scenario, but never give it a wrong answer.
+                    let scenarios = [Scenario::Order, Scenario::Promise, Scenario::OnwardGift, Scenario::Wide];
+                    if let Err(error) = run_scenarios(&node, &uris, &scenarios).await {
+                        ensure!(!format!("{error:#}").contains("wrong answer"), "{error:#}");
+                    }
+                }
+            };
+            let replace = async {
+                tokio::time::sleep(Duration::from_millis(300)).await;
+                processes[index].replace(release, is_killed).await
+            };
+            tokio::select! { result = load => result?, result = replace => result? }
+            let context = format!("after node {index} became {release:?}");
+            // A session with the predecessor breaks at its next use.
+            _ = run_scenarios(&node, &uris, &[Scenario::Order]).await;
+            run_scenarios(&Node::builder().start().await?, &uris, &Scenario::ALL).await.context(context)?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release; run scripts/check-upgrade"]
+async fn upgrade_and_roll_back_each_node_after_a_shutdown() -> Result<()> {
+    upgrade_and_roll_back(8, false).await
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release; run scripts/check-upgrade"]
+async fn upgrade_and_roll_back_each_node_after_a_kill() -> Result<()> {
+    upgrade_and_roll_back(9, true).await
+}
