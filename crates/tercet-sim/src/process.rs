@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tercet_proto::{Endpoint, Entropy, PartitionMessage, Time, select_partition};
+use tercet_proto::{Config, Endpoint, Entropy, Features, PartitionMessage, Time, select_partition};
 
 use crate::application::Application;
 use crate::partition::Partition;
@@ -39,7 +39,8 @@ impl Process {
         let interface = &mut world.network.interfaces[node];
         (interface.is_running, interface.is_listening) = (true, settings.is_dialable);
         interface.datagrams.clear();
-        let (key, config, seed) = (settings.key.clone(), settings.config.clone(), world.random.draw_bytes());
+        let (key, seed) = (settings.key.clone(), world.random.draw_bytes());
+        let config = Config { masked_features: select_masked_features(&seed), ..settings.config.clone() };
         let (addresses, count) = (world.list_addresses(node), settings.partition_count);
         let endpoints = Endpoint::new_partitioned(key, addresses, config, Entropy::from_seed(seed), origin, count);
         world.ledger.start_history(node);
@@ -246,5 +247,14 @@ impl Clock {
     fn to_true_time(&self, local_time: Time) -> Duration {
         let microseconds = (local_time - self.origin).as_nanos().div_ceil(10 * u128::from(self.percent));
         self.start_time + Duration::from_micros(microseconds as u64)
+    }
+}
+
+/// Each process of a node has its own features, so a restart is also an upgrade or a rollback.
+fn select_masked_features(seed: &[u8; 32]) -> Features {
+    match seed[0] % 4 {
+        0 => Features::all(),
+        1 => Features::from_bits_truncate(u32::from_le_bytes([seed[1], seed[2], seed[3], seed[4]])),
+        _ => Features::empty(),
     }
 }

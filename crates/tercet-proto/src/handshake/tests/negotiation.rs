@@ -1,8 +1,9 @@
 //! Peers of other releases.
 
 use super::*;
+use crate::Features;
 use crate::crypto::KeyPair;
-use crate::handshake::parameters::{Answer, Versions};
+use crate::handshake::parameters::{Answer, Parameters, Versions};
 use crate::handshake::request::{Request, Step};
 
 fn seal_payload(initiator: &TestNode, host: &TestNode, id: SessionId, payload: Vec<u8>) -> Bytes {
@@ -83,4 +84,30 @@ fn keep_nothing_for_a_first_message_whose_parameters_name_another_session() {
         }
     }
     assert_eq!(host.duplicate_count, 0, "the fingerprint has outlived its session");
+}
+
+#[test]
+fn exchange_parameters_with_release_0_3() {
+    let stored = b"010205050208000000000000000903083301e8d7e754db2c041026e15bf5d401135f9b3300585a6a9d3a\
+        0501000604808ece1c070680c0ddeec10208088087a70e8080801009010000";
+    let stored = data_encoding::HEXLOWER.decode(stored).unwrap();
+    let parameters = Parameters::decode_exact(&stored).unwrap();
+    assert_eq!((parameters.features, parameters.release.to_string()), (Features::empty(), "0.3.0".into()));
+    let bytes = TestNode::new(1).handshakes.node.create_parameters(Time::ZERO, SessionId(9)).encode_to_vec();
+    assert!(bytes.starts_with(&stored[..stored.len() - 1]));
+}
+
+#[test]
+fn recall_the_features_of_a_ticket_only_for_a_certificate_of_the_same_incarnation() {
+    let [mut host, mut initiator] = [1, 2].map(TestNode::new);
+    run_handshake(&mut initiator, &mut host);
+    let incarnation = host.handshakes.node.incarnation;
+    for (host_incarnation, expected) in [
+        (Some(incarnation), Features::all()),
+        (Some(Incarnation([0; 8])), Features::empty()),
+        (None, Features::empty()),
+    ] {
+        let credential = Credential { host_incarnation, ..initiator.credential.clone() };
+        assert_eq!(initiator.borrow_context().0.recall_features(host.node_id(), &credential), expected);
+    }
 }

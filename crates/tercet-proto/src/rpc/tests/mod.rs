@@ -19,6 +19,7 @@ mod pipelines;
 mod replays;
 mod retention;
 mod sessions;
+mod stored_frames;
 mod throttle;
 mod timeouts;
 mod wide_messages;
