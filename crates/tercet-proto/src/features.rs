@@ -10,6 +10,8 @@ bitflags::bitflags! {
     /// Only a sender consults it: a node handles everything that its release knows, whatever was negotiated.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct Features: u32 {
+        /// The frame `Lengths`.
+        const STREAM_LENGTHS = 1 << 0;
     }
 }
 

@@ -12,7 +12,7 @@ use crate::{Certificate, Config, Limit, LimitError, OutgoingMessage, ReferenceEr
 /// A larger payload travels on a channel of its own, so that it delays no other reference.
 pub(super) const MAX_INLINE_BYTES: usize = 66 * KIB;
 /// The most references and streams in a message.
-pub(super) const MAX_ATTACHMENTS: usize = 4096;
+pub(super) const MAX_ATTACHMENTS: usize = crate::stream::MAX_MESSAGE_STREAMS;
 /// Only this many certificates of a message carry a wormhole.
 pub(super) const MAX_WORMHOLES: usize = 64;
 const MAX_DESCRIPTOR_BYTES: usize =

@@ -63,6 +63,7 @@ impl<T: 'static> Streams<T> {
                     channels.end(context, key, error.clone());
                 }
             }
+            StreamFrame::Lengths(lengths) => self.declared_lengths = Some(lengths),
             StreamFrame::Parked(channel) => channels.progress.record_progress(Send(channel), now),
             StreamFrame::ExtraCredit(byte_count) => channels.send.extra_credit = byte_count,
             StreamFrame::PayloadsQueued(limit) => channels.send.queue_limit = Some(limit),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::lengths::DeclaredLengths;
 use crate::packet::ChannelId;
 use crate::wire::define_wire_enum;
 use crate::{LimitError, StreamError, Time};
@@ -29,5 +30,7 @@ define_wire_enum! {
         42 => Progress { channel: ChannelId, time: Time },
         /// The stream waits for its reader to start. This restarts its own timeout, and no other.
         43 => Parked(channel: ChannelId),
+        /// From the sender, just before the message that opens these channels. Needs `Features::STREAM_LENGTHS`.
+        44 => Lengths(lengths: Box<DeclaredLengths>),
     }
 }

@@ -7,6 +7,7 @@ mod buffer;
 mod channels;
 mod context;
 mod frame;
+mod lengths;
 mod progress;
 mod recv;
 mod send;
@@ -30,6 +31,7 @@ use crate::{StreamError, Time};
 
 /// An estimate of the table entries and the task behind one end of a stream.
 pub(crate) const STREAM_OVERHEAD_BYTES: usize = KIB;
+pub(crate) const MAX_MESSAGE_STREAMS: usize = 4096;
 /// What a session's channels may send before their first credit. A stream takes at most half of what the others leave.
 const INITIAL_CREDIT_BYTES: usize = 256 * KIB;
 /// The window of a stream that is read but moves almost nothing.

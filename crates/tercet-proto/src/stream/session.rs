@@ -8,6 +8,7 @@ use bytes::Bytes;
 use super::ChannelKey::{self, Recv, Send};
 use super::ChannelKind::{self, RecvPayload, RecvStream, SendPayload, SendStream};
 use super::channels::Channels;
+use super::lengths::DeclaredLengths;
 use super::{StreamContext, StreamEvent, StreamFrame, StreamId, StreamTerms};
 use crate::packet::ChannelId;
 use crate::{StreamError, Time};
@@ -19,10 +20,17 @@ pub(crate) struct Streams<T> {
     pub(super) channels: Option<Box<Channels<T>>>,
     send_channel_count: u64,
     recv_channel_count: u64,
+    /// Of the streams of the next message.
+    pub(super) declared_lengths: Option<Box<DeclaredLengths>>,
 }
 
 /// The channels of a message. Both ends open them in the same order, right after the frame that announces them.
 impl<T: 'static> Streams<T> {
+    /// Must precede the frame of the message that has `streams`.
+    pub fn announce_lengths(&mut self, context: &mut StreamContext, streams: &[StreamId]) {
+        DeclaredLengths::send(context, ChannelId(self.send_channel_count + 1), streams);
+    }
+
     /// The application does not hold the ID of a payload.
     pub fn open(&mut self, context: &mut StreamContext, kind: ChannelKind, terms: StreamTerms, owner: T) -> StreamId {
         let key @ (Send(channel) | Recv(channel)) = match kind {
@@ -39,7 +47,13 @@ impl<T: 'static> Streams<T> {
             match kind {
                 SendStream(_) => channels.send.insert_stream(channel, id, expected_length),
                 SendPayload(bytes, kind) => channels.send.insert_payload(context, channel, bytes, kind),
-                RecvStream => channels.recv.insert(channel, id, None),
+                RecvStream => {
+                    let length = self.declared_lengths.as_ref().and_then(|lengths| lengths.find_length(channel));
+                    self.declared_lengths.take_if(|lengths| lengths.is_used_up(self.recv_channel_count));
+                    context.table.set_declared_length(id, length);
+                    channels.recv.insert(channel, id, None);
+                    channels.recv.set_declared_length(channel, length);
+                }
                 RecvPayload(length) => {
                     context.account.check_capacity(length).map_err(|error| StreamError::Broken(error.into()))?;
                     channels.recv.insert(channel, id, Some(length as u64));
@@ -57,6 +71,7 @@ impl<T: 'static> Streams<T> {
     /// Sends one frame, since a few bytes can announce thousands of channels.
     pub fn refuse(&mut self, context: &mut StreamContext, count: u64, error: StreamError) {
         let first_channel = allocate_channels(&mut self.recv_channel_count, count);
+        self.declared_lengths = None;
         context.send_frame(StreamFrame::Stop { first_channel, count, error });
     }
 }

@@ -21,6 +21,7 @@ pub(crate) struct StreamTable {
 struct Handle {
     state: State,
     application: Application,
+    declared_length: Option<u64>,
 }
 
 enum State {
@@ -44,11 +45,23 @@ enum Application {
 impl StreamTable {
     /// Creates the sending end of a stream, to be put into one message.
     pub fn create(&mut self, expected_length: Option<u64>) -> StreamId {
-        self.handles.insert(Handle { state: State::Unsent(expected_length), application: Application::Active })
+        self.handles.insert(Handle {
+            state: State::Unsent(expected_length),
+            application: Application::Active,
+            declared_length: None,
+        })
     }
 
     pub fn get_expected_length(&self, id: StreamId) -> Option<u64> {
         if let State::Unsent(length) = self.handles.get(id)?.state { length } else { None }
+    }
+
+    pub fn set_declared_length(&mut self, id: StreamId, length: Option<u64>) {
+        self.handles[id].declared_length = length;
+    }
+
+    pub fn get_declared_length(&self, id: StreamId) -> Option<u64> {
+        self.handles.get(id)?.declared_length
     }
 
     pub fn len(&self) -> usize {

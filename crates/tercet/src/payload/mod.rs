@@ -66,8 +66,12 @@ impl Encoded {
     pub(crate) fn into_message(mut self, endpoint: &mut Endpoint) -> (OutgoingMessage, Option<Box<Attachments>>) {
         let mut message = OutgoingMessage { payload: self.payload, ..OutgoingMessage::default() };
         if let Some(attachments) = &mut self.attachments {
-            let lengths = attachments.sources.iter().map(Source::expected_length);
-            attachments.stream_ids = lengths.map(|length| endpoint.create_stream(length)).collect();
+            let create_stream = |source: &Source| {
+                let id = endpoint.create_stream(source.expected_length());
+                endpoint.stream(id).set_declared_length(source.declared_length());
+                id
+            };
+            attachments.stream_ids = attachments.sources.iter().map(create_stream).collect();
             message.streams = attachments.stream_ids.clone();
             message.references = attachments.references.iter().map(Reference::to_gift).collect();
         }

@@ -207,7 +207,12 @@ impl ByteStream {
     /// Bytes in memory, an [immutable](FileOptions::immutable) file and a [range](FileOptions::range) with an end declare
     /// it by themselves. Another file does not, since it may grow. A peer of release 0.3 declares none.
     pub fn length(&self) -> Option<u64> {
-        self.0.length
+        match &*self.0.origin.lock() {
+            Origin::Remote(receiver) => {
+                receiver.node.shared().lock().endpoint.stream(receiver.id).get_declared_length()
+            }
+            _ => self.0.length,
+        }
     }
 
     /// Returns the next non-empty chunk without copying it, or `None` after the last byte. It is cancel safe.

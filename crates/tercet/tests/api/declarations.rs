@@ -9,7 +9,8 @@ use std::time::SystemTime;
 use anyhow::Result;
 use futures_util::{FutureExt, future};
 use tempfile::NamedTempFile;
-use tercet::{ByteStream, FileOptions};
+use tercet::{ByteStream, Bytes, Config, FileOptions};
+use tercet_proto::Features;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::support::*;
@@ -37,6 +38,47 @@ async fn stream_fails_unless_its_source_has_the_declared_length() -> Result<()> 
                     assert!(actual != declared && error.contains(&format!("length is {declared} ")), "{error}")
                 }
             }
+        }
+    }
+    Ok(())
+}
+
+#[tercet::interface]
+trait Mirror {
+    /// Returns the lengths of `streams`, and relays of them that declare the same.
+    async fn mirror(&self, streams: Vec<ByteStream>, _padding: Bytes) -> (Vec<Option<u64>>, Vec<ByteStream>) {
+        let relay_stream = |stream: ByteStream| match (stream.length(), ByteStream::from_stream(stream)) {
+            (Some(length), relay) => relay.with_length(length),
+            (None, relay) => relay,
+        };
+        (streams.iter().map(ByteStream::length).collect(), streams.into_iter().map(relay_stream).collect())
+    }
+}
+
+impl Mirror for () {}
+
+#[tokio::test]
+async fn receiver_has_each_declared_length_unless_its_peer_lacks_the_feature() -> Result<()> {
+    let (client, host) = (start_node().await, start_node().await);
+    let old_host = start_node_with(Config { masked_features: Features::STREAM_LENGTHS, ..create_config() }).await;
+    let data = generate_bytes(FILE_BYTES);
+    for (host, has_feature) in [(&host, true), (&client, true), (&old_host, false)] {
+        let mirror = connect(&client, host, &MirrorRef::new(host, ())).await;
+        for padding in [Bytes::new(), data.clone(), Bytes::new()] {
+            let create_reader = || ByteStream::from_reader(std::io::Cursor::new(data.clone()));
+            let streams = vec![
+                create_reader(),
+                create_reader().with_length(FILE_BYTES as u64),
+                data.slice(..5).into(),
+                Vec::new().into(),
+            ];
+            let expected =
+                [None, Some(FILE_BYTES as u64), Some(5), Some(0)].map(|length| length.filter(|_| has_feature));
+            let (lengths, streams) = mirror.mirror(streams, padding).await?;
+            assert_eq!(lengths, expected);
+            assert_eq!(Vec::from_iter(streams.iter().map(ByteStream::length)), expected);
+            let contents = future::try_join_all(streams.into_iter().map(read_to_end)).await?;
+            assert!(contents == [&data[..], &data[..], &data[..5], &[]]);
         }
     }
     Ok(())

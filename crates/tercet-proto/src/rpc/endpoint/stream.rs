@@ -21,6 +21,16 @@ impl StreamHandle<'_> {
         self.partition.update_stream(self.id, |streams, context| streams.poll_capacity(context, self.id))
     }
 
+    /// Declares the length of a stream that is not in a message yet. The driver must write that many bytes, or abort it.
+    pub fn set_declared_length(&mut self, length: Option<u64>) {
+        self.partition.tables.streams.set_declared_length(self.id, length);
+    }
+
+    /// Returns the length that the stream's sender has declared. A stream of another length ends its session.
+    pub fn get_declared_length(&self) -> Option<u64> {
+        self.partition.tables.streams.get_declared_length(self.id)
+    }
+
     /// Reports that the stream's source is pending, and holds `byte_count` bytes meanwhile.
     pub fn reserve_capacity(&mut self, byte_count: usize) {
         self.partition.update_stream(self.id, |streams, context| streams.reserve(context, self.id, byte_count));

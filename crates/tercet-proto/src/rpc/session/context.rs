@@ -113,6 +113,14 @@ impl Context<'_> {
         change(self.streams, &mut context)
     }
 
+    /// Must precede the frame of the message that has `streams`.
+    #[inline]
+    pub fn announce_lengths(&mut self, streams: &[StreamId]) {
+        if !streams.is_empty() {
+            self.with_streams(|channels, context| channels.announce_lengths(context, streams));
+        }
+    }
+
     pub fn open_channel(&mut self, kind: ChannelKind, terms: StreamTerms, owner: StreamOwner) -> StreamId {
         self.with_streams(|streams, context| streams.open(context, kind, terms, owner))
     }

@@ -54,6 +54,8 @@ struct Receiver {
     /// Known once the sender has finished.
     length: Option<u64>,
     expected_length: Option<u64>,
+    /// The application relies on `expected_length`, so the sender must keep to it.
+    is_length_declared: bool,
     /// The offset from which the sender needs credit, once that is known.
     initial_end: Option<u64>,
     /// Present from the first read on.
@@ -70,6 +72,12 @@ impl Receivers {
         let max_limit = payload_length.unwrap_or(INITIAL_CREDIT_BYTES as u64 / 2);
         let (payload, expected_length) = (payload_length.map(|_| Vec::new()), payload_length);
         self.channels.insert(channel, Receiver { id, payload, max_limit, expected_length, ..Receiver::default() });
+    }
+
+    pub fn set_declared_length(&mut self, channel: ChannelId, length: Option<u64>) {
+        self.update(channel, |stream, _| {
+            (stream.expected_length, stream.is_length_declared) = (length, length.is_some())
+        });
     }
 
     /// Returns the unread bytes of a stream, or a payload, if all of its bytes have arrived.
@@ -109,7 +117,9 @@ impl Receivers {
     ) -> Result<Option<StreamError>, Violation> {
         let Some(receiver) = self.channels.get(id) else { return Ok(None) };
         let end = receiver.received + bytes.len() as u64;
-        if end > receiver.length.unwrap_or(receiver.max_limit) {
+        if end > receiver.length.unwrap_or(receiver.max_limit)
+            || (receiver.is_length_declared && Some(end) > receiver.expected_length)
+        {
             return Err("stream data exceeds its credit or length");
         }
         let uncredited_bytes = match &receiver.payload {
@@ -140,7 +150,10 @@ impl Receivers {
 
     pub fn handle_end(&mut self, context: &mut StreamContext, id: ChannelId, length: u64) -> Result<(), Violation> {
         let Some(stream) = self.channels.get(id).filter(|receiver| receiver.payload.is_none()) else { return Ok(()) };
-        if stream.length.is_some() || !(stream.received..=stream.max_limit).contains(&length) {
+        if stream.length.is_some()
+            || !(stream.received..=stream.max_limit).contains(&length)
+            || (stream.is_length_declared && Some(length) != stream.expected_length)
+        {
             return Err("invalid stream length");
         }
         context.table.wake(stream.id);
@@ -153,7 +166,10 @@ impl Receivers {
             return self.queue_payload(channel);
         }
         let initial_end = Some(offset.min(INITIAL_CREDIT_BYTES as u64 / 2));
-        self.update(channel, |stream, _| (stream.initial_end, stream.expected_length) = (initial_end, expected_length));
+        self.update(channel, |stream, _| {
+            stream.initial_end = initial_end;
+            stream.expected_length = stream.expected_length.or(expected_length);
+        });
     }
 
     /// Grants the credit that reads have made due, and takes back unused credit.

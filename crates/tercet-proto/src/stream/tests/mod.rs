@@ -1,7 +1,7 @@
 //! Credit, memory and timeouts of streams and payloads.
 
 mod scheduling;
-mod support;
+pub(super) mod support;
 mod waiting;
 
 use std::task::Poll::{Pending, Ready};

@@ -84,6 +84,7 @@ fn send_reply(
     let payload = Payload::new(&reply.payload, |length| context.link.admit_message(length));
     let message = Message { references, stream_count: reply.streams.len(), payload };
     let has_payload_channel = matches!(message.payload, Payload::Channel { .. });
+    context.announce_lengths(&reply.streams);
     context.send_data(&ImportFrame::Reply { call: name, resolves_promise: call.resolves_promise, message });
     let terms = create_stream_terms(name.reference, true, call.timeout);
     for &stream in &reply.streams {

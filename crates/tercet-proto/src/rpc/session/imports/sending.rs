@@ -73,6 +73,7 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
     let payload = Payload::new(&content.payload, |length| is_inline_only || context.link.admit_message(length));
     let has_payload_channel = matches!(payload, Payload::Channel { .. });
     let call_start = context.link.get_unacknowledged_messages().end;
+    context.announce_lengths(&content.streams);
     context.send(&ExportFrame::Call(CallFrame {
         reference: number,
         method: &content.method,
