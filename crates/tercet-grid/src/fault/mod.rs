@@ -1,16 +1,18 @@
 //! Links, faults of the network and of wall clocks, and the log of all faults. The launcher kills and pauses processes.
 
-mod bottleneck;
 mod firewall;
 mod forwarder;
 mod log;
 mod namespace;
 mod network;
 mod paths;
+mod routes;
+mod shaper;
 mod wall_clock;
 
-pub use bottleneck::LinkCounters;
 pub use log::{Cause, FaultRecord, read_fault_log};
 pub use namespace::enter_namespace;
 pub use network::NetworkFaults;
+#[allow(unused_imports)]
+pub use shaper::{LinkCounters, LinkUsage, Shaper};
 pub use wall_clock::schedule_clock_steps;

@@ -20,7 +20,9 @@ pub fn enter_namespace(plan: &Plan) -> Result<()> {
             format!("inject the fault \"{}\"", fault.spec.kind),
             "inject it with another tool and set `external = true`",
         ),
-        None if !plan.links.is_empty() => ("emulate a [[link]]".to_owned(), "remove it with `--set link=[]`"),
+        None if !plan.list_emulated_links().is_empty() => {
+            ("emulate a [[link]]".to_owned(), "impose it with another tool and set `external = true`")
+        }
         None => return Ok(()),
     };
     ensure!(
@@ -30,7 +32,8 @@ pub fn enter_namespace(plan: &Plan) -> Result<()> {
     create_namespace().with_context(|| {
         format!("cannot {action}: a network namespace needs CAP_SYS_ADMIN or unprivileged user namespaces")
     })?;
-    run_ip_commands("link set lo up\n")
+    run_ip_commands("link set lo up\n")?;
+    super::routes::enable_diversion()
 }
 
 fn create_namespace() -> Result<()> {
@@ -60,8 +63,9 @@ pub(super) fn run_program(program: &str, package: &str, arguments: &[&str], inpu
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped());
-    let mut child =
-        command.spawn().with_context(|| format!("network faults need `{program}`, from the package {package}"))?;
+    let mut child = command
+        .spawn()
+        .with_context(|| format!("links and network faults need `{program}`, from the package {package}"))?;
     let write_result = child.stdin.take().map_or(Ok(()), |mut stdin| stdin.write_all(input.as_bytes()));
     let output = child.wait_with_output()?;
     ensure!(output.status.success(), "`{program}` failed: {}", String::from_utf8_lossy(&output.stderr).trim());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 
 use super::{
-    LinkCounters,
+    LinkCounters, Shaper,
     firewall::FaultTable,
     forwarder::Forwarder,
     paths::{Paths, list_network_faults},
@@ -15,19 +15,17 @@ use crate::{plan::Plan, socket_table::destroy_connections, workload::FaultKind};
 /// Injects the network faults of a plan, by their index in `Plan::faults`.
 pub struct NetworkFaults {
     plan: Arc<Plan>,
-    forwarder: Forwarder,
+    shaper: Shaper,
+    forwarder: Arc<Forwarder>,
 }
 
 impl NetworkFaults {
     /// Installs what must exist from the start, and has the kernel validate every later rule, so that a fault
     /// which cannot be injected is an error now. The process must have called [`super::enter_namespace`].
     pub fn install(plan: &Arc<Plan>) -> Result<Self> {
-        let network = Self { plan: Arc::clone(plan), forwarder: Forwarder::default() };
+        let network =
+            Self { plan: Arc::clone(plan), shaper: Shaper::install(plan)?, forwarder: Forwarder::start(plan)? };
         list_network_faults(plan).try_for_each(|(index, _)| network.get_table(index).prepare_rules())?;
-        let mut kinds = list_network_faults(plan).map(|(_, fault)| fault.spec.kind);
-        if !plan.links.is_empty() || kinds.any(|kind| matches!(kind, FaultKind::Delay | FaultKind::Lossy)) {
-            network.forwarder.start_threads(plan)?;
-        }
         Ok(network)
     }
 
@@ -60,8 +58,20 @@ impl NetworkFaults {
         Ok(packet_count)
     }
 
-    pub fn get_link_counters(&self) -> LinkCounters {
-        self.forwarder.bottlenecks.lock().counters
+    #[allow(dead_code)]
+    pub fn get_link_reader(&self) -> Shaper {
+        self.shaper.clone()
+    }
+
+    /// Returns the totals over both directions of all links.
+    pub fn read_link_counters(&self) -> Result<LinkCounters> {
+        let mut totals = LinkCounters { late_packets: self.forwarder.get_late_packet_count(), ..Default::default() };
+        for counters in self.shaper.read_link_usage()?.iter().flat_map(|usage| [usage.sent, usage.received]) {
+            totals.sent_bytes += counters.sent_bytes;
+            totals.sent_packets += counters.sent_packets;
+            totals.dropped_packets += counters.dropped_packets;
+        }
+        Ok(totals)
     }
 
     fn get_table(&self, index: usize) -> FaultTable<'_> {

@@ -10,6 +10,7 @@ use tercet::ByteStream;
 use twox_hash::XxHash3_64;
 
 use super::message::{Request, TransferOutcome};
+use crate::workload::Artifacts;
 
 /// Takes about 10 us to generate and hash, which is the longest that a call waits for it.
 pub const CHUNK_BYTES: usize = 128 << 10;
@@ -75,6 +76,14 @@ impl Artifact {
         }))
     }
 
+    /// Like [`Self::create_stream`]. The seed determines whether it is in the `known_length_share` of `spec`.
+    pub fn create_declared_stream(self, spec: &Artifacts) -> ByteStream {
+        match SmallRng::seed_from_u64(!self.seed).random_bool(spec.known_length_share) {
+            true => self.create_stream().with_length(self.byte_count + DIGEST_BYTES as u64),
+            false => self.create_stream(),
+        }
+    }
+
     fn finish_digest(self, hasher: &XxHash3_64) -> [u8; DIGEST_BYTES] {
         (hasher.finish() ^ self.seed).to_le_bytes()
     }
@@ -126,6 +135,7 @@ impl Verifier {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::workload::tests::load_smoke;
 
     fn generate_artifact(artifact: Artifact) -> Vec<u8> {
         artifact.generate_chunks().flatten().collect()
@@ -145,6 +155,19 @@ mod tests {
             assert_eq!(bytes.len(), length + DIGEST_BYTES);
             assert_eq!(verify_bytes(artifact, &bytes), TransferOutcome::Intact, "length {length}");
         }
+    }
+
+    #[tokio::test]
+    async fn known_length_share_of_streams_declare_their_length() {
+        let spec = load_smoke(&["artifacts.known_length_share=0.25"]).artifacts;
+        let mut declared_count = 0;
+        for seed in 0..200 {
+            let artifact = Artifact { seed, byte_count: CHUNK_BYTES as u64 + 1 };
+            let stream = artifact.create_declared_stream(&spec);
+            declared_count += usize::from(stream.length().is_some());
+            assert_eq!(Verifier::new(artifact).read_stream(stream).await, TransferOutcome::Intact);
+        }
+        assert!((30..70).contains(&declared_count), "{declared_count} of 200 streams declare their length");
     }
 
     #[test]

@@ -18,7 +18,7 @@ pub fn describe_shared_object(driver: &Driver, host: NodeName, index: u32) -> Ob
 }
 
 pub struct HostedObject {
-    driver: &'static Driver,
+    pub driver: &'static Driver,
     descriptor: ObjectDescriptor,
     /// Locked until the run is recorded, so that the history has the order of the indexes.
     execution_count: Mutex<u64>,

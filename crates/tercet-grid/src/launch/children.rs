@@ -164,7 +164,9 @@ impl Children {
         let mut activity = Activity::default();
         // `wait` scans every child, so it is called only after a SIGCHLD.
         if self.has_exited_child.swap(false, Ordering::SeqCst) {
-            while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
+            // Other threads run programs such as `tc`, and wait for those themselves.
+            let options = WaitOptions::NOHANG | WaitOptions::from_bits_retain(nix::libc::__WNOTHREAD as u32);
+            while let Ok(Some((pid, status))) = wait(options) {
                 let child = self.nodes_by_pid.get(&pid).copied().and_then(|node| self.remove_child(node));
                 activity.exits.extend(child.map(|child| (child, ExitStatus::from_raw(status.as_raw()))));
             }

@@ -1,12 +1,13 @@
-//! Measures the unloaded round trip with plain UDP datagrams between launchers.
+//! Measures the unloaded round trip with plain UDP datagrams between launchers, or between the addresses of nodes.
 
 use std::{
-    net::{SocketAddr, UdpSocket},
+    net::{IpAddr, SocketAddr, UdpSocket},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
+use rand::Rng;
 
 use super::RunClock;
 use crate::plan::Plan;
@@ -17,7 +18,9 @@ const REPLY_TAG: u8 = b'!';
 const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 /// Long enough for both cores to become idle, as they do between the messages of a node.
 const LOOPBACK_GAP: Duration = Duration::from_millis(1);
-const LOOPBACK_SAMPLE_COUNT: u16 = 500;
+const SAMPLES_PER_PAIR: u16 = 50;
+/// The pairs of a worker and a shard among which the samples are divided.
+const LOOPBACK_PAIR_COUNT: usize = 10;
 const FLEET_GAP: Duration = Duration::from_millis(10);
 const FLEET_SAMPLE_COUNT: u16 = 100;
 /// How long before the start the machines of a fleet measure.
@@ -37,6 +40,10 @@ pub(super) fn start_echo_server(address: Option<SocketAddr>) -> Result<SocketAdd
                 .context("cannot reserve a block of loopback addresses")?
         }
     };
+    spawn_echo_thread(socket)
+}
+
+fn spawn_echo_thread(socket: UdpSocket) -> Result<SocketAddr> {
     let address = socket.local_addr()?;
     thread::Builder::new().name("echo".into()).spawn(move || {
         let mut datagram = [0; 3];
@@ -51,23 +58,40 @@ pub(super) fn start_echo_server(address: Option<SocketAddr>) -> Result<SocketAdd
     Ok(address)
 }
 
-/// Returns round trips in microseconds to this launcher's own echo server.
+/// Returns round trips in microseconds between the addresses of workers and of shards, and so across their links.
 pub(super) fn measure_loopback(plan: &Plan) -> Result<Vec<u32>> {
-    measure_round_trips(plan, plan.machine_index, LOOPBACK_SAMPLE_COUNT, LOOPBACK_GAP)
+    let (mut rng, mut round_trips) = (plan.create_rng("round trips", 0), Vec::new());
+    let shards = plan.stampedes.iter().map(|stampede| stampede.shard).chain(plan.shards.clone());
+    for shard in shards.cycle().take(LOOPBACK_PAIR_COUNT) {
+        let [worker_ip, shard_ip] =
+            [rng.random_range(plan.workers.clone()), shard].map(|node| plan.get_address(node, Duration::ZERO).ip());
+        let server = spawn_echo_thread(UdpSocket::bind((shard_ip, 0))?)?;
+        let time_limit = FLEET_LEAD / LOOPBACK_PAIR_COUNT as u32;
+        round_trips.extend(measure_round_trips(worker_ip, server, SAMPLES_PER_PAIR, LOOPBACK_GAP, time_limit)?);
+    }
+    Ok(round_trips)
 }
 
 /// Returns round trips in microseconds to the next machine of the fleet, measured shortly before the start.
 pub(super) fn measure_fleet(plan: &Plan, clock: RunClock) -> Result<Vec<u32>> {
     thread::sleep(clock.to_instant(Duration::ZERO).duration_since(Instant::now() + FLEET_LEAD));
-    measure_round_trips(plan, (plan.machine_index + 1) % plan.machines.len(), FLEET_SAMPLE_COUNT, FLEET_GAP)
+    let [own, next] = [0, 1].map(|step| plan.machines[(plan.machine_index + step) % plan.machines.len()].address);
+    measure_round_trips(own.ip(), next, FLEET_SAMPLE_COUNT, FLEET_GAP, FLEET_LEAD)
 }
 
-fn measure_round_trips(plan: &Plan, machine: usize, sample_count: u16, gap: Duration) -> Result<Vec<u32>> {
-    let socket = UdpSocket::bind((plan.machines[plan.machine_index].address.ip(), 0))?;
-    socket.connect(plan.machines[machine].address)?;
+/// Ends early after `time_limit`, once it has tried to take one sample.
+fn measure_round_trips(
+    source: IpAddr,
+    server: SocketAddr,
+    sample_count: u16,
+    gap: Duration,
+    time_limit: Duration,
+) -> Result<Vec<u32>> {
+    let socket = UdpSocket::bind((source, 0))?;
+    socket.connect(server)?;
     socket.set_read_timeout(Some(REPLY_TIMEOUT))?;
-    let deadline = Instant::now() + FLEET_LEAD;
-    let sequence_numbers = (0..=sample_count).take_while(|_| Instant::now() < deadline);
+    let deadline = Instant::now() + time_limit;
+    let sequence_numbers = (0..=sample_count).take_while(|&number| number <= 1 || Instant::now() < deadline);
     let round_trips = sequence_numbers.filter_map(|sequence_number| {
         thread::sleep(gap);
         let [low, high] = sequence_number.to_le_bytes();

@@ -74,7 +74,10 @@ impl RecordedReference {
     fn upload(&self, byte_count: u64) -> impl Future<Output = bool> + use<> {
         let (history, (sent, request, timeout)) = (self.history.clone(), self.start_transfer(Method::Put, byte_count));
         let artifact = Artifact::from_request(&request);
-        let call = self.remote.put(request, artifact.create_stream()).timeout(timeout);
+        let call = self
+            .remote
+            .put(request, artifact.create_declared_stream(&history.driver.workload().artifacts))
+            .timeout(timeout);
         async move {
             let result = call.await;
             history.record_end(sent, result.as_ref().map(|(reply, _)| reply))

@@ -39,7 +39,8 @@ impl Object for HostedObject {
     }
 
     async fn get(&self, request: Request) -> (Reply, ByteStream) {
-        (self.execute_request(&request, 0), Artifact::from_request(&request).create_stream())
+        let reply = self.execute_request(&request, 0);
+        (reply, Artifact::from_request(&request).create_declared_stream(&self.driver.workload().artifacts))
     }
 
     async fn put(&self, request: Request, artifact: ByteStream) -> (Reply, TransferOutcome) {

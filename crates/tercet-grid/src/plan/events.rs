@@ -1,11 +1,11 @@
-//! Draws the nodes of behaviors, stampedes, probes, links and faults.
+//! Draws the nodes of behaviors, stampedes, probes and faults.
 
-use std::{collections::BTreeMap, net::IpAddr, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
 use super::{AddressChange, NodeIndex, Plan, Role};
-use crate::workload::{Fault, FaultKind, Link, Probe, ProbeKind, Stampede, Target, count_share};
+use crate::workload::{Fault, FaultKind, Probe, ProbeKind, Stampede, Target, count_share};
 
 /// Workers that call a stampeded shard throughout the run.
 const RESIDENT_COUNT: usize = 50;
@@ -33,13 +33,6 @@ pub struct PlannedProbe {
     pub shard: NodeIndex,
     /// The giver of a `volume_pair`.
     pub scheduler: Option<NodeIndex>,
-}
-
-/// The link of one node. It belongs to the address, which `swap_addresses` can give to another node.
-#[derive(Clone, Debug)]
-pub struct PlannedLink {
-    pub spec: Link,
-    pub ip: IpAddr,
 }
 
 /// A fault and its nodes, each list in ascending order.
@@ -122,16 +115,6 @@ impl Plan {
         }
     }
 
-    /// A node that several tables name gets the link of the last.
-    pub(super) fn add_links(&mut self) {
-        let mut specs = BTreeMap::new();
-        for spec in &self.workload.links {
-            specs.extend(self.list_nodes(&spec.target, Duration::ZERO).into_iter().map(|node| (node, spec.clone())));
-        }
-        let plan_link = |(node, spec)| PlannedLink { spec, ip: self.get_address(node, Duration::ZERO).ip() };
-        self.links = specs.into_iter().map(plan_link).collect();
-    }
-
     pub(super) fn add_faults(&mut self) -> Result<()> {
         let mut specs: Vec<_> = self.workload.faults.clone().into_iter().zip(0..).collect();
         specs.sort_by(|(left, _), (right, _)| left.at_s.total_cmp(&right.at_s));
@@ -176,6 +159,7 @@ impl Plan {
 
     fn draw_targets(&self, spec: &Fault, fault_index: u64) -> Result<Vec<NodeIndex>> {
         let mut targets = self.list_nodes(&spec.target, self.workload.to_run_time(spec.at_s));
+        ensure!(!targets.is_empty(), "`target` is {:?}, which has no node at this scale", spec.target);
         if let Some(machines) = &spec.machines {
             let count = self.machines.len();
             ensure!(
@@ -204,7 +188,7 @@ impl Plan {
         peers
     }
 
-    fn list_nodes(&self, target: &Target, run_time: Duration) -> Vec<NodeIndex> {
+    pub(super) fn list_nodes(&self, target: &Target, run_time: Duration) -> Vec<NodeIndex> {
         match target {
             Target::Workers => self.workers.clone().collect(),
             Target::Shards => self.shards.clone().collect(),

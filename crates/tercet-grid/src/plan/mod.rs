@@ -3,6 +3,7 @@
 //! A plan is a pure function of its [`Manifest`], so every process of every machine derives the same one.
 
 mod events;
+mod links;
 mod machine;
 mod manifest;
 mod placement;
@@ -16,7 +17,8 @@ use sha2::{Digest, Sha256};
 use tercet::NodeKey;
 
 use crate::workload::{Baseline, Recipients, Scale, Workload, display_as_serialized};
-pub use events::{PlannedFault, PlannedLink, PlannedProbe, PlannedStampede};
+pub use events::{PlannedFault, PlannedProbe, PlannedStampede};
+pub use links::{EmulatedLink, LinkOwner, PlannedRack};
 pub use machine::{Machine, load_machines};
 pub use manifest::Manifest;
 
@@ -57,7 +59,7 @@ pub struct Plan {
     pub stampedes: Vec<PlannedStampede>,
     /// One entry for each pair of each probe.
     pub probes: Vec<PlannedProbe>,
-    pub links: Vec<PlannedLink>,
+    pub racks: Vec<PlannedRack>,
     /// In order of start. A rolling restart has one entry for each target.
     pub faults: Vec<PlannedFault>,
     /// Descriptions of the parts of the workload that are left out.
@@ -73,6 +75,10 @@ struct PlannedNode {
     role: Role,
     /// An index into `Workload::recipients`.
     behavior: Option<u8>,
+    /// An index into `Workload::links`.
+    link: Option<u8>,
+    /// An index into `Plan::racks`.
+    rack: Option<u16>,
     machine: u16,
     /// The node's position among the nodes of its machine.
     slot: u16,
@@ -89,7 +95,8 @@ struct AddressChange {
 impl Plan {
     /// Derives the plan, or explains why the workload does not fit the scale or the machines.
     pub fn new(manifest: Manifest) -> Result<Self> {
-        let Manifest { workload, scale_name, seed, machines, machine_index, start_at, baseline } = manifest;
+        let Manifest { mut workload, scale_name, seed, machines, machine_index, start_at, baseline } = manifest;
+        workload.select_scale(scale_name);
         let scale = workload.scale.get(&scale_name).cloned();
         let scale = scale.with_context(|| format!("the workload has no [scale.{scale_name}] table; see --scale"))?;
         ensure!(
@@ -110,7 +117,7 @@ impl Plan {
             workers: 0..0,
             stampedes: Vec::new(),
             probes: Vec::new(),
-            links: Vec::new(),
+            racks: Vec::new(),
             faults: Vec::new(),
             warnings: Vec::new(),
             nodes: Vec::new(),
@@ -124,7 +131,7 @@ impl Plan {
         plan.add_stampedes()?;
         plan.add_probes();
         plan.assign_machines()?;
-        plan.add_links();
+        plan.add_links()?;
         plan.add_faults()?;
         Ok(plan)
     }
@@ -220,7 +227,14 @@ impl Plan {
 
     fn add_nodes(&mut self, role: Role, count: u32) -> Range<NodeIndex> {
         let start = self.get_node_count();
-        self.nodes.extend((0..count).map(|_| PlannedNode { role, behavior: None, machine: 0, slot: 0 }));
+        self.nodes.extend((0..count).map(|_| PlannedNode {
+            role,
+            behavior: None,
+            link: None,
+            rack: None,
+            machine: 0,
+            slot: 0,
+        }));
         start..start + count
     }
 

@@ -1,5 +1,7 @@
 use std::collections::HashSet;
 
+use itertools::Itertools;
+
 use super::{machine::parse_machines, *};
 use crate::workload::{
     ScaleName,
@@ -60,6 +62,39 @@ fn residents_are_never_recipients() {
     let workers: HashSet<_> = stampede.residents.iter().chain(&stampede.recipients).collect();
     assert_eq!(workers.len(), 50 + 20);
     assert_eq!(plan.faults[0].targets, [stampede.shard]);
+}
+
+#[test]
+fn later_link_replaces_the_earlier_for_its_share_and_racks_add_an_uplink() {
+    let plan = plan_smoke(&["link=[{ target = 'workers', mbit_per_s = 100, queue_ms = 1 }, \
+        { target = 'workers', mbit_per_s = 20, queue_ms = 1, share = 0.1 }, \
+        { target = 'workers', mbit_per_s = 400, queue_ms = 1, group_size = 10 }, \
+        { target = 'shards', mbit_per_s = 7, queue_ms = 1, external = true }, \
+        { target = 'any', mbit_per_s = 1, queue_ms = 1, scale = 'fleet' }]"]);
+    let rates = (0..plan.get_node_count()).map(|node| plan.get_link(node).map(|link| link.mbit_per_s as u32));
+    assert_eq!(rates.counts(), [(None, 2), (Some(7), 4), (Some(20), 3), (Some(100), 21)].into());
+    assert_eq!(plan.racks.iter().map(|rack| rack.nodes.len()).collect_vec(), [10, 10, 4]);
+    assert_eq!([plan.shards.start, plan.workers.start + 10].map(|node| plan.get_rack(node)), [None, Some(1)]);
+    assert_eq!(plan.list_emulated_links().len(), 24 + 3);
+}
+
+#[test]
+fn added_residents_have_the_link_of_workers() {
+    let plan = plan_smoke(&[
+        "stampede=[{ at_s = 1, shard = 'fresh:hot', recipients = 20, window_ms = 1, givers = 1, objects = 1, \
+         giver_calls = 0, read_bytes = { fixed = 0 }, hold_s = 1 }]",
+        "link=[{ target = 'workers', mbit_per_s = 100, queue_ms = 1 }]",
+    ]);
+    let residents = &plan.stampedes[0].residents;
+    assert!(residents.iter().any(|&node| !plan.is_base_node(node)));
+    assert!(residents.iter().all(|&node| plan.get_link(node).is_some()));
+}
+
+#[test]
+fn fleet_can_have_more_than_65536_workers() {
+    let hosts: String = (1..=20).map(|index| format!("127.0.0.{index}\n")).collect();
+    let plan = plan_fleet(&hosts, &["scale.one_machine.workers=100000"]).unwrap();
+    assert_eq!(collect_addresses(&plan, Duration::ZERO).len(), 100_006);
 }
 
 #[test]

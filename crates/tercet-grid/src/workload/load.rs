@@ -9,6 +9,16 @@ use toml::{Table, Value};
 
 use super::Workload;
 
+/// The keys of features that do not exist yet. `*` is any index of an array.
+const RESERVED_KEYS: [(&str, &str); 6] = [
+    ("jobs.persistent_object_share", "persistent objects"),
+    ("artifacts.resumable", "resumable artifacts"),
+    ("fault.*.mode", "restart modes"),
+    ("class", "traffic classes"),
+    ("pass.class_all_ready_p99", "traffic classes"),
+    ("pass.class_artifact_slowdown_p99", "traffic classes"),
+];
+
 impl Workload {
     /// Reads and validates the file at `path`, after applying `overrides` of the form `KEY=VALUE`.
     pub fn load(path: &Path, overrides: &[impl AsRef<str>]) -> Result<Self> {
@@ -24,6 +34,7 @@ impl Workload {
             apply_override(&mut document, assignment).with_context(|| format!("cannot apply --set {assignment:?}"))?;
         }
         let is_duration_overridden = document.get("duration_s") != file_duration.as_ref();
+        reject_reserved_keys(&document, &[])?;
         let mut workload: Self = deserialize_value(document)?;
         if is_duration_overridden {
             workload.remove_late_events();
@@ -55,6 +66,20 @@ impl Workload {
         let config: Config = deserialize_value(Value::Table(settings))?;
         config.validate()?;
         Ok(config)
+    }
+}
+
+/// Fails if `value`, which is at `path` in the document, is or contains one of [`RESERVED_KEYS`].
+fn reject_reserved_keys(value: &Value, path: &[&str]) -> Result<()> {
+    let key = path.join(".");
+    if let Some((_, feature)) = RESERVED_KEYS.iter().find(|(reserved_key, _)| *reserved_key == key) {
+        bail!("`{key}` needs {feature}, which this version does not implement");
+    }
+    let check_child = |segment, child| reject_reserved_keys(child, &[path, &[segment]].concat());
+    match value {
+        Value::Table(table) => table.iter().try_for_each(|(segment, child)| check_child(segment, child)),
+        Value::Array(array) => array.iter().try_for_each(|child| check_child("*", child)),
+        _ => Ok(()),
     }
 }
 

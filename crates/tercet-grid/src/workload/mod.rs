@@ -6,6 +6,7 @@ mod baseline;
 mod distribution;
 mod fault;
 mod limit;
+mod link;
 mod load;
 mod validation;
 
@@ -17,6 +18,7 @@ pub use baseline::Baseline;
 pub use distribution::{Distribution, Zipf};
 pub use fault::{Fault, FaultKind, Target, Trigger};
 pub use limit::{Limit, LimitKind, get_limit_kind};
+pub use link::Link;
 
 /// A validated workload file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +65,12 @@ pub struct Workload {
 }
 
 impl Workload {
+    /// Removes the tables that apply only at another scale.
+    pub fn select_scale(&mut self, scale_name: ScaleName) {
+        self.stampedes.retain(|stampede| stampede.scale.is_none_or(|name| name == scale_name));
+        self.links.retain(|link| link.scale.is_none_or(|name| name == scale_name));
+    }
+
     /// Returns the periods during which consecutive steps raise a rate.
     pub fn list_overloads(&self) -> Vec<Range<Duration>> {
         let mut overloads = Vec::new();
@@ -174,6 +182,9 @@ pub struct Artifacts {
     pub upload_share: f64,
     pub bytes: Distribution,
     pub stall_deadline_s: f64,
+    /// The share of streams, a stampede's included, that declare their length.
+    #[serde(default)]
+    pub known_length_share: f64,
 }
 
 /// Short random rises of the base rates.
@@ -213,6 +224,23 @@ pub struct Stampede {
     #[serde(default = "Distribution::zero")]
     pub write_bytes: Distribution,
     pub hold_s: f64,
+    #[serde(default)]
+    pub read_mode: ReadMode,
+    /// Stampedes with the same label fetch the same blob. Without one, each has its own.
+    pub blob: Option<String>,
+    /// The only scale at which the table applies.
+    pub scale: Option<ScaleName>,
+}
+
+/// How the recipients of a stampede download.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadMode {
+    /// Each downloads an artifact of its own from the shard.
+    #[default]
+    Direct,
+    /// All fetch the same content, also from each other.
+    Blob,
 }
 
 impl Stampede {
@@ -221,27 +249,6 @@ impl Stampede {
     /// Returns the label by which a fault can name the shard.
     pub fn get_label(&self) -> &str {
         self.shard.strip_prefix(Self::SHARD_PREFIX).unwrap_or_default()
-    }
-}
-
-/// A full-duplex link that each node of `target` has to itself throughout the run.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Link {
-    pub target: Target,
-    pub mbit_per_s: f64,
-    /// A packet that would wait longer is dropped.
-    pub queue_ms: f64,
-    /// In each direction.
-    #[serde(default)]
-    pub delay_ms: f64,
-    #[serde(default = "Link::get_default_mtu")]
-    pub mtu: u16,
-}
-
-impl Link {
-    fn get_default_mtu() -> u16 {
-        1500
     }
 }
 

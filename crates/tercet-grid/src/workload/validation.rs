@@ -4,8 +4,6 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::*;
 
-/// The most nodes of one role. A run's loopback addresses come from one /16 block.
-const MAX_NODE_COUNT: f64 = 60_000.0;
 /// One week.
 const MAX_SECONDS: f64 = 604_800.0;
 const MAX_RATE: f64 = 1e9;
@@ -67,6 +65,10 @@ impl Workload {
         check_numbers!(stampede, 1.0, MAX_COUNT, [recipients, givers, objects]);
         check_numbers!(stampede, 0.0, MAX_SECONDS, [window_ms, hold_s, giver_calls]);
         check_distributions!(stampede, 0.0, MAX_STREAM_BYTES, [read_bytes, write_bytes]);
+        ensure!(
+            stampede.read_mode == ReadMode::Direct && stampede.blob.is_none(),
+            "`read_mode` = \"blob\" and `blob` are not implemented"
+        );
         self.check_start(stampede.at_s)
     }
 
@@ -81,6 +83,8 @@ impl Workload {
         check_numbers!(link, 0.001, MAX_COUNT, [mbit_per_s, queue_ms]);
         check_numbers!(link, 0.0, MAX_COUNT, [delay_ms]);
         check_numbers!(link, 1280.0, 65_000.0, [mtu]);
+        check_numbers!(link, 1e-6, 1.0, [share]);
+        link.group_size.map_or(Ok(()), |size| check_range("group_size", size.into(), 1.0, MAX_COUNT))?;
         ensure!(
             link.target != Target::HottestShards,
             "`target` is \"hottest_shards\", whose ranks change; use \"shards\""
@@ -155,10 +159,10 @@ fn validate_each<T>(table_name: &str, tables: &[T], validate: impl Fn(&T) -> Res
 }
 
 fn validate_scale(scale: &Scale) -> Result<()> {
-    check_numbers!(scale, 1.0, MAX_NODE_COUNT, [workers, shards, schedulers]);
+    check_numbers!(scale, 1.0, MAX_COUNT, [workers, shards, schedulers]);
     check_numbers!(scale, 0.0, MAX_RATE, [handoffs_per_min, calls_per_s, artifacts_per_s]);
     if let Some(machines) = &scale.machines {
-        check_numbers!(machines, 1.0, MAX_NODE_COUNT, [worker, shard, scheduler]);
+        check_numbers!(machines, 1.0, MAX_COUNT, [worker, shard, scheduler]);
     }
     for (key, value) in [
         ("stampede_shard_cores", scale.stampede_shard_cores.map(f64::from)),
@@ -191,7 +195,7 @@ fn validate_calls(calls: &Calls) -> Result<()> {
 }
 
 fn validate_artifacts(artifacts: &Artifacts) -> Result<()> {
-    check_numbers!(artifacts, 0.0, 1.0, [upload_share]);
+    check_numbers!(artifacts, 0.0, 1.0, [upload_share, known_length_share]);
     check_distributions!(artifacts, 0.0, MAX_STREAM_BYTES, [bytes]);
     check_numbers!(artifacts, 0.001, MAX_SECONDS, [stall_deadline_s]);
     Ok(())

@@ -99,7 +99,7 @@ impl<'a> Supervisor<'a> {
         })?;
         sampler.stop()?;
         self.end_network_faults()?;
-        self.record.link_counters = self.network.get_link_counters();
+        self.record.link_counters = self.network.read_link_counters()?;
         self.stop_nodes(|role| role != Role::Shard)?;
         self.stop_nodes(|role| role == Role::Shard)?;
         self.warn_of_untriggered_faults()?;
