@@ -39,6 +39,7 @@ use self::descriptor::OpenFile;
 pub use self::file_options::FileOptions;
 use self::file_writer::FileWriter;
 pub use self::relay::Upstream;
+pub use self::save::StagedFile;
 pub(crate) use self::sender::spawn_sender;
 pub(crate) use self::source::Source;
 pub use self::writer::ByteWriter;

@@ -14,6 +14,7 @@ use super::blocking::{Cancellation, run_disk_job};
 use super::descriptor::OpenFile;
 use super::file::add_path;
 use super::file_writer::FileWriter;
+use super::writeback::Writeback;
 
 pub(super) async fn save_stream(
     stream: ByteStream,
@@ -39,6 +40,46 @@ pub(super) async fn save_stream(
     run_disk_job(peer, commit).await.map(|()| length).map_err(|error| add_path(error, path))
 }
 
+/// The steps of [`ByteStream::save`] for a named file that its owner writes in any order. For the crate `tercet-blob`.
+#[doc(hidden)]
+pub struct StagedFile {
+    file: Arc<OpenFile>,
+    writeback: Writeback,
+}
+
+impl StagedFile {
+    /// Returns the absolute path of the file that a save to `path` replaces, or the error of such a save. It blocks.
+    pub fn resolve_destination(path: &Path) -> io::Result<PathBuf> {
+        Ok(follow_links(std::path::absolute(path)?)?.0)
+    }
+
+    /// Takes a descriptor of the file that is written.
+    pub fn new(file: File) -> Self {
+        let file = Arc::new(OpenFile::new(file));
+        Self { writeback: Writeback::new(file.clone()), file }
+    }
+
+    /// Waits until the disk has caught up enough for a write of `byte_count` bytes.
+    pub async fn reserve_bytes(&mut self, byte_count: u64) -> io::Result<()> {
+        self.writeback.reserve_bytes(byte_count, None).await
+    }
+
+    /// Moves the file from `staging_path` to the resolved `destination`. If that fails or is dropped, the file stays.
+    pub async fn commit(self, staging_path: PathBuf, destination: PathBuf) -> io::Result<()> {
+        let Self { file, writeback } = self;
+        writeback.finish(None).await?;
+        let commit = move |cancellation: &_| {
+            let directory = File::open(get_directory(&destination))?;
+            let mut staging_path = TempPath::try_from_path(staging_path)?;
+            staging_path.disable_cleanup(true);
+            let replacement =
+                Replacement { path: destination, directory, temporary_path: Arc::new(Some(staging_path).into()) };
+            replacement.commit(&file, File::sync_all, &Mutex::default(), cancellation)
+        };
+        run_disk_job(None, commit).await
+    }
+}
+
 struct Replacement {
     /// The file to replace, which is not a symbolic link.
     path: PathBuf,
@@ -49,14 +90,9 @@ struct Replacement {
 }
 
 impl Replacement {
-    fn create(mut path: PathBuf) -> io::Result<(File, Self)> {
-        // This also lets the kernel refuse a loop of links, or a link that this user may not follow.
-        let mode = if find_regular_file(&path)?.is_some() { 0o600 } else { 0o666 };
-        while let Ok(link_target) = path.read_link() {
-            #[cfg(target_os = "linux")]
-            linux::refuse_descriptor_link(get_directory(&path))?;
-            path = get_directory(&path).join(link_target);
-        }
+    fn create(path: PathBuf) -> io::Result<(File, Self)> {
+        let (path, is_existing) = follow_links(path)?;
+        let mode = if is_existing { 0o600 } else { 0o666 };
         let directory = File::open(get_directory(&path))?;
         #[cfg(target_os = "linux")]
         if let Some(file) = linux::create_unnamed_file(&directory, mode) {
@@ -116,6 +152,18 @@ impl Replacement {
             _ => Ok(()),
         }
     }
+}
+
+/// Returns the file that `path` names, and whether it exists.
+fn follow_links(mut path: PathBuf) -> io::Result<(PathBuf, bool)> {
+    // This also lets the kernel refuse a loop of links, or a link that this user may not follow.
+    let is_existing = find_regular_file(&path)?.is_some();
+    while let Ok(link_target) = path.read_link() {
+        #[cfg(target_os = "linux")]
+        linux::refuse_descriptor_link(get_directory(&path))?;
+        path = get_directory(&path).join(link_target);
+    }
+    Ok((path, is_existing))
 }
 
 fn get_directory(path: &Path) -> &Path {
