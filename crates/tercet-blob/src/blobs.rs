@@ -1,0 +1,166 @@
+//! A node's entry point for blobs.
+
+use std::collections::{HashSet, VecDeque};
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tercet::{Node, Uri};
+use tokio::task::AbortHandle;
+
+use crate::content::Content;
+use crate::error::add_path;
+use crate::fetch::Origin;
+use crate::host::HostedBlob;
+use crate::mesh::{Member, Uploader};
+use crate::storage::{FileStorage, MemoryStorage, run_blocking, run_cancellable};
+use crate::traffic::Traffic;
+use crate::transfer::Sender;
+use crate::{BlobConfig, BlobError, BlobRef, BlobStatistics, Fetch, Storage, remove_expired_partial_files};
+
+/// Hosts and fetches blobs for one node. Clones share the upload limit and the counters.
+///
+/// Its asynchronous methods need a tokio runtime with timers. Fetched copies are served on it in the background, also after
+/// the last clone is dropped.
+#[derive(Clone, derive_more::Debug)]
+#[debug("Blobs {{ node: {:?}, config: {:?} }}", self.node, self.shared.config)]
+pub struct Blobs {
+    node: Node,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    config: BlobConfig,
+    traffic: Arc<Traffic>,
+    /// The tasks that serve completely fetched blobs, the oldest first.
+    serving_tasks: Mutex<VecDeque<AbortHandle>>,
+    /// The directories whose partial files a timer will check.
+    expiring_directories: Mutex<HashSet<PathBuf>>,
+}
+
+impl Blobs {
+    /// Uses `node` for blobs. To serve other recipients, it must listen, and its `peer_filter` must accept them.
+    pub fn new(node: &Node, config: BlobConfig) -> Self {
+        let (traffic, serving_tasks, expiring_directories) = Default::default();
+        Self { node: node.clone(), shared: Arc::new(Shared { config, traffic, serving_tasks, expiring_directories }) }
+    }
+
+    /// Hashes the regular file at `path`, and hosts it for as long as a reference exists.
+    ///
+    /// The file stays open, so it may be renamed, replaced or removed. If it is modified, fetches of the changed ranges fail.
+    pub async fn host_file(&self, path: impl AsRef<Path>) -> Result<BlobRef, BlobError> {
+        let path = path.as_ref().to_owned();
+        let (storage, length) = run_blocking(move || open_file(&path).map_err(|error| add_path(error, &path))).await?;
+        let blob = self.host_storage(storage.clone(), length).await?;
+        if run_blocking(move || Ok::<_, io::Error>(storage.may_have_changed())).await? {
+            return Err(io::Error::other("the file was modified while it was hashed").into());
+        }
+        Ok(blob)
+    }
+
+    /// Hashes `bytes`, and hosts them for as long as a reference exists.
+    pub async fn host_bytes(&self, bytes: impl Into<Bytes>) -> Result<BlobRef, BlobError> {
+        let bytes = bytes.into();
+        let length = bytes.len() as u64;
+        self.host_storage(Arc::new(MemoryStorage::from_bytes(bytes)), length).await
+    }
+
+    /// Hashes the first `length` bytes of `storage`, and hosts them for as long as a reference exists.
+    pub async fn host_storage(&self, storage: Arc<dyn Storage>, length: u64) -> Result<BlobRef, BlobError> {
+        let content = run_cancellable(move |cancellation| Content::from_storage(storage, length, cancellation)).await?;
+        Ok(BlobRef::new(&self.node, HostedBlob::new(content, self.shared.traffic.clone(), self.config())))
+    }
+
+    /// Prepares a fetch of `blob`, which this node must hold. It fails if the host is lost and no peer has the rest.
+    pub fn fetch(&self, blob: &BlobRef) -> Fetch {
+        Fetch::new(self.clone(), Origin::Reference(blob.clone()))
+    }
+
+    /// Prepares a fetch of a published blob. Once it has started, it survives a restart of the host.
+    pub fn fetch_uri(&self, uri: &Uri) -> Fetch {
+        Fetch::new(self.clone(), Origin::Uri(uri.clone()))
+    }
+
+    /// Stops serving the blobs that have been fetched completely, which releases their files and memory.
+    pub fn stop_serving(&self) {
+        self.shared.serving_tasks.lock().drain(..).for_each(|task| task.abort());
+    }
+
+    /// Returns the counters of all hosted and fetched blobs.
+    pub fn statistics(&self) -> BlobStatistics {
+        *self.shared.traffic.statistics.lock()
+    }
+
+    /// Returns the settings.
+    pub fn config(&self) -> &BlobConfig {
+        &self.shared.config
+    }
+
+    /// Returns the node.
+    pub fn node(&self) -> &Node {
+        &self.node
+    }
+
+    pub(crate) fn traffic(&self) -> &Arc<Traffic> {
+        &self.shared.traffic
+    }
+
+    pub(crate) fn create_member(&self, content: &Arc<Content>) -> Member {
+        let BlobConfig { location, max_upload_rate, misbehavior, .. } = self.config();
+        let sender = Sender::new(content.clone(), self.traffic().clone(), *max_upload_rate, *misbehavior);
+        let uploader = Uploader::new(sender, content.layout(), false);
+        Member::new(&self.node, location.clone(), uploader, *max_upload_rate != Some(0))
+    }
+
+    pub(crate) fn serve_in_background(&self, member: Member) {
+        let (node, idle_timeout) = (self.node.clone(), self.config().serve_timeout);
+        let task = tokio::spawn(async move {
+            tokio::select! {
+                () = member.serve_copy(idle_timeout) => {}
+                () = node.wait_until_stopped() => {}
+            }
+        });
+        let mut tasks = self.shared.serving_tasks.lock();
+        tasks.push_back(task.abort_handle());
+        tasks.retain(|task| !task.is_finished());
+        let excess_count = tasks.len().saturating_sub(self.config().max_served_blobs);
+        tasks.drain(..excess_count).for_each(|task| task.abort());
+    }
+
+    /// Removes the expired partial files in `directory` from time to time, until it has no others.
+    pub(crate) fn schedule_expiry(&self, directory: &Path) {
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        if !self.shared.expiring_directories.lock().insert(directory.to_owned()) {
+            return;
+        }
+        let (shared, directory) = (self.shared.clone(), directory.to_owned());
+        runtime.spawn(async move {
+            let lifetime = shared.config.partial_file_lifetime;
+            loop {
+                tokio::time::sleep(lifetime.max(std::time::Duration::from_millis(100))).await;
+                shared.expiring_directories.lock().remove(&directory);
+                let path = directory.clone();
+                let remaining_count = run_blocking(move || remove_expired_partial_files(path, lifetime)).await;
+                if remaining_count.unwrap_or(0) == 0 || !shared.expiring_directories.lock().insert(directory.clone()) {
+                    return;
+                }
+            }
+        });
+    }
+}
+
+fn open_file(path: &Path) -> io::Result<(Arc<FileStorage>, u64)> {
+    // Without `O_NONBLOCK`, opening a named pipe waits for a writer.
+    let file = File::options().read(true).custom_flags(rustix::fs::OFlags::NONBLOCK.bits() as i32).open(path)?;
+    let storage = FileStorage::new(file, 0);
+    storage.record_modification_time()?;
+    let metadata = storage.file().metadata()?;
+    if !metadata.is_file() {
+        return Err(io::Error::new(ErrorKind::InvalidInput, "not a regular file"));
+    }
+    Ok((Arc::new(storage), metadata.len()))
+}

@@ -1,0 +1,236 @@
+//! A whole or partial copy of a blob, with its hash tree.
+
+use std::io::{self, ErrorKind, Read};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bao_tree::io::outboard::PreOrderOutboard;
+use bao_tree::io::sync::{self as bao, ReadAt, Size, WriteAt};
+use bao_tree::io::{DecodeError, EncodeError};
+use parking_lot::{Mutex, RwLock};
+use tercet::__private::StagedFile;
+use tokio_util::sync::CancellationToken;
+
+use crate::layout::{Layout, to_chunk_ranges};
+use crate::piece_set::PieceSet;
+use crate::storage::{FileStorage, MemoryStorage, Storage, run_blocking};
+use crate::{BlobError, Description};
+
+/// A larger hash tree, which is that of a blob above 1 GiB, is kept in a temporary file.
+const MAX_MEMORY_TREE_BYTES: u64 = 1 << 20;
+
+/// Only verified bytes are written to `data` and `tree`.
+pub(crate) struct Content {
+    hash: blake3::Hash,
+    layout: Layout,
+    data: Arc<dyn Storage>,
+    tree: Arc<dyn Storage>,
+    pieces: Mutex<PieceSet>,
+    /// Each write holds a shared lock.
+    is_sealed: RwLock<bool>,
+    /// Present while `data` is a file that will be synchronized.
+    staged_file: tokio::sync::Mutex<Option<StagedFile>>,
+}
+
+impl Content {
+    /// Creates a copy without pieces.
+    pub fn new(description: Description, data: Arc<dyn Storage>, tree: Arc<dyn Storage>) -> Result<Self, BlobError> {
+        let layout = Layout::new(description.length)?;
+        let pieces = Mutex::new(PieceSet::empty(layout.piece_count()));
+        Ok(Self {
+            hash: description.hash.0,
+            layout,
+            data,
+            tree,
+            pieces,
+            is_sealed: RwLock::new(false),
+            staged_file: None.into(),
+        })
+    }
+
+    pub fn with_staged_file(self, file: StagedFile) -> Self {
+        Self { staged_file: Some(file).into(), ..self }
+    }
+
+    /// Hashes the first `length` bytes of `data`. It blocks.
+    pub fn from_storage(
+        data: Arc<dyn Storage>,
+        length: u64,
+        cancellation: &CancellationToken,
+    ) -> Result<Self, BlobError> {
+        let layout = Layout::new(length)?;
+        let tree = create_tree_storage(layout)?;
+        let reader = SequentialReader { storage: &*data, offset: 0, cancellation };
+        let outboard = PreOrderOutboard { root: [0; 32].into(), tree: layout.tree(), data: Adapter(&*tree) };
+        let content = Self::new(layout.describe(bao::outboard(reader, layout.tree(), outboard)?), data, tree)?;
+        content.add_pieces(0..layout.piece_count());
+        Ok(content)
+    }
+
+    pub fn description(&self) -> Description {
+        self.layout.describe(self.hash)
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    pub fn pieces(&self) -> PieceSet {
+        self.pieces.lock().clone()
+    }
+
+    /// Call it once every segment of these pieces has been written.
+    pub fn add_pieces(&self, indices: Range<usize>) {
+        self.pieces.lock().insert_range(indices);
+    }
+
+    /// Adds the pieces that an earlier fetch has left in the storage and that still match the hash. It blocks.
+    pub fn recover_pieces(&self, cancellation: &CancellationToken) -> io::Result<()> {
+        for index in (0..self.layout.piece_count()).take_while(|_| !cancellation.is_cancelled()) {
+            let ranges = to_chunk_ranges(&self.layout.to_byte_range(index..index + 1));
+            match bao::encode_ranges_validated(Adapter(&*self.data), self.outboard(), &ranges, io::sink()) {
+                Ok(()) => self.add_pieces(index..index + 1),
+                Err(EncodeError::Io(error)) => return Err(error),
+                Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs `job`, which uses the storage, on a thread where that is allowed.
+    pub async fn run_job<T: Send + 'static, E: From<io::Error> + Send + 'static>(
+        self: Arc<Self>,
+        job: impl FnOnce(&Self) -> Result<T, E> + Send + 'static,
+    ) -> Result<T, E> {
+        if self.data.may_block() || self.tree.may_block() {
+            return run_blocking(move || job(&self)).await;
+        }
+        tokio::task::consume_budget().await;
+        job(&self)
+    }
+
+    /// Returns the bytes of `segment` with their proof.
+    pub fn encode_segment(&self, segment: &Range<u64>) -> io::Result<Vec<u8>> {
+        let (ranges, data) = (to_chunk_ranges(segment), Adapter(&*self.data));
+        let mut output = Vec::with_capacity(self.layout.compute_encoded_length(segment));
+        bao::encode_ranges(data, self.outboard(), &ranges, &mut output).map_err(convert_encode_error)?;
+        if self.data.may_have_changed() {
+            output.clear();
+            bao::encode_ranges_validated(data, self.outboard(), &ranges, &mut output).map_err(convert_encode_error)?;
+        }
+        Ok(output)
+    }
+
+    /// Returns the whole content without a proof.
+    pub fn read_to_end(&self) -> io::Result<Vec<u8>> {
+        let mut output = vec![0; self.layout.length() as usize];
+        self.data.read_at(0, &mut output)?;
+        if self.data.may_have_changed() && blake3::hash(&output) != self.hash {
+            return Err(create_change_error());
+        }
+        Ok(output)
+    }
+
+    /// Verifies and stores the result of [`encode_segment`](Self::encode_segment), block by block.
+    pub async fn write_segment(
+        self: &Arc<Self>,
+        segment: Range<u64>,
+        encoded: impl Read + Send + 'static,
+    ) -> Result<(), BlobError> {
+        if let Some(file) = &mut *self.staged_file.lock().await {
+            file.reserve_bytes(segment.end - segment.start).await?;
+        }
+        self.clone().run_job(move |content| content.decode_segment(segment, encoded)).await
+    }
+
+    /// Waits for the writes that are under way, such as those of a piece that was requested twice, and refuses later ones.
+    pub async fn seal(self: &Arc<Self>) -> io::Result<Option<StagedFile>> {
+        let seal = |content: &Self| {
+            *content.is_sealed.write() = true;
+            io::Result::Ok(())
+        };
+        self.clone().run_job(seal).await?;
+        Ok(self.staged_file.lock().await.take())
+    }
+
+    fn decode_segment(&self, segment: Range<u64>, encoded: impl Read) -> Result<(), BlobError> {
+        let is_sealed = self.is_sealed.read();
+        if *is_sealed {
+            return Err(io::Error::other("the fetch has ended").into());
+        }
+        let result = bao::decode_ranges(encoded, &to_chunk_ranges(&segment), Adapter(&*self.data), self.outboard());
+        result.map_err(|error| match (error, self.layout.length()) {
+            (DecodeError::Io(error), _) => BlobError::Io(error),
+            (_, length) => {
+                BlobError::InvalidData(format!("bytes {segment:?} do not match the hash and the length of {length}"))
+            }
+        })
+    }
+
+    fn outboard(&self) -> PreOrderOutboard<Adapter<'_>> {
+        PreOrderOutboard { root: self.hash, tree: self.layout.tree(), data: Adapter(&*self.tree) }
+    }
+}
+
+/// Creates the storage of a hash tree that need not outlive the process.
+pub(crate) fn create_tree_storage(layout: Layout) -> io::Result<Arc<dyn Storage>> {
+    Ok(match layout.tree().outboard_size() {
+        length @ ..=MAX_MEMORY_TREE_BYTES => Arc::new(MemoryStorage::with_length(length)?),
+        _ => Arc::new(FileStorage::new(tempfile::tempfile()?, 0)),
+    })
+}
+
+fn convert_encode_error(error: EncodeError) -> io::Error {
+    match error {
+        EncodeError::Io(error) if error.kind() != ErrorKind::UnexpectedEof => error,
+        _ => create_change_error(),
+    }
+}
+
+fn create_change_error() -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, "the blob's content has changed since it was hashed")
+}
+
+/// Gives a [`Storage`] the traits that `bao_tree` needs.
+#[derive(Clone, Copy)]
+struct Adapter<'a>(&'a dyn Storage);
+
+impl ReadAt for Adapter<'_> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read_at(offset, buffer).map(|()| buffer.len())
+    }
+}
+
+impl WriteAt for Adapter<'_> {
+    fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<usize> {
+        self.0.write_at(offset, data).map(|()| data.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Size for Adapter<'_> {
+    fn size(&self) -> io::Result<Option<u64>> {
+        Ok(None)
+    }
+}
+
+/// Fills every buffer, so its user must not read beyond the storage's end.
+struct SequentialReader<'a> {
+    storage: &'a dyn Storage,
+    offset: u64,
+    cancellation: &'a CancellationToken,
+}
+
+impl Read for SequentialReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.cancellation.is_cancelled() {
+            return Err(io::Error::other("the hashing was cancelled"));
+        }
+        self.storage.read_at(self.offset, buffer)?;
+        self.offset += buffer.len() as u64;
+        Ok(buffer.len())
+    }
+}

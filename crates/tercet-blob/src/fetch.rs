@@ -1,0 +1,283 @@
+//! The fetch of one blob.
+
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use scopeguard::ScopeGuard;
+use tercet::{ByteStream, Reconnecting, Uri};
+use tokio::io::AsyncReadExt;
+use tokio::time::Instant;
+
+use crate::content::{Content, create_tree_storage};
+use crate::error::{add_path, flatten_result};
+use crate::layout::{Layout, MAX_BLOB_BYTES};
+use crate::mesh::{Member, download_pieces};
+use crate::partial::PartialFile;
+use crate::piece_set::PieceSet;
+use crate::protocol::{MAX_INLINE_BYTES, OpenedBlob, SourceRef};
+use crate::storage::{MemoryStorage, run_blocking, run_cancellable};
+use crate::{BlobError, BlobHash, BlobRef, Blobs, Description, Storage, remove_expired_partial_files};
+
+const DEFAULT_MAX_MEMORY_BYTES: u64 = 1 << 30;
+const DEFAULT_RECONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// A fetch without progress for this long leaves its partial file to one that waits for it.
+const SUPERSEDE_DELAY: Duration = Duration::from_secs(1);
+
+/// A fetch that has not started. Set its options, and then call [`save`](Self::save), [`to_bytes`](Self::to_bytes) or
+/// [`write_to`](Self::write_to). Dropping their future cancels it.
+///
+/// While it runs, the node serves the verified pieces to the blob's other recipients. Afterwards it keeps serving them until the
+/// host drops the blob, or for [`serve_timeout`](crate::BlobConfig::serve_timeout) after the last request.
+#[must_use = "a fetch starts only with `save`, `to_bytes` or `write_to`"]
+#[derive(derive_more::Debug)]
+pub struct Fetch {
+    blobs: Blobs,
+    origin: Origin,
+    expected_hash: Option<BlobHash>,
+    max_length: Option<u64>,
+    reconnect_timeout: Duration,
+    #[debug(skip)]
+    progress_callback: Box<dyn FnMut(Progress) + Send>,
+}
+
+/// How much of a blob a fetch has.
+#[non_exhaustive]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// The bytes that are verified and stored, including those of an earlier fetch that this one continues.
+    pub verified_bytes: u64,
+    /// The blob's length.
+    pub length: u64,
+}
+
+#[derive(Debug)]
+pub(crate) enum Origin {
+    Reference(BlobRef),
+    Uri(Uri),
+}
+
+/// The result of `open`.
+enum Body {
+    /// The verified content of a small blob.
+    Inline(Bytes),
+    Pieces(BlobRef, SourceRef),
+}
+
+impl Fetch {
+    pub(crate) fn new(blobs: Blobs, origin: Origin) -> Self {
+        let (reconnect_timeout, progress_callback) = (DEFAULT_RECONNECT_TIMEOUT, Box::new(|_| ()));
+        Self { blobs, origin, expected_hash: None, max_length: None, reconnect_timeout, progress_callback }
+    }
+
+    /// Refuses a blob with another hash. Without it, the fetch trusts the hash that the blob's host announces.
+    pub fn expect_hash(self, hash: BlobHash) -> Self {
+        Self { expected_hash: Some(hash), ..self }
+    }
+
+    /// Refuses a longer blob. Default: 1 GiB for [`to_bytes`](Self::to_bytes), and otherwise 16 TiB, which no blob exceeds.
+    pub fn max_length(self, byte_count: u64) -> Self {
+        Self { max_length: Some(byte_count), ..self }
+    }
+
+    /// Sets how long a [`fetch_uri`](Blobs::fetch_uri) that has lost its host keeps trying without progress. Default: 60 s.
+    pub fn reconnect_timeout(self, timeout: Duration) -> Self {
+        Self { reconnect_timeout: timeout, ..self }
+    }
+
+    /// Calls `callback` once the length is known, and whenever more bytes are verified. It must not block.
+    pub fn on_progress(self, callback: impl FnMut(Progress) + Send + 'static) -> Self {
+        Self { progress_callback: Box::new(callback), ..self }
+    }
+
+    /// Stores the blob as the file `path`, which appears or is replaced only once it is whole, verified and synchronized to disk.
+    ///
+    /// An interrupted fetch leaves partial files in a hidden directory beside `path`, from which the next fetch of the same
+    /// content to `path` continues. Fetches to one path run one after another. Links and access rights are treated as
+    /// by [`ByteStream::save`].
+    pub async fn save(mut self, path: impl AsRef<Path>) -> Result<Description, BlobError> {
+        let path = path.as_ref();
+        let (description, host) = match self.open(MAX_BLOB_BYTES).await? {
+            (description, Body::Inline(bytes)) => {
+                return Ok(ByteStream::from(bytes).save(path).await.map(|_| description)?);
+            }
+            (description, Body::Pieces(blob, source)) => (description, (blob, source)),
+        };
+        self.save_pieces(description, host, path).await.map(|()| description).map_err(|error| match error {
+            BlobError::Io(error) => BlobError::Io(add_path(error, path)),
+            error => error,
+        })
+    }
+
+    /// Returns the blob's content.
+    pub async fn to_bytes(mut self) -> Result<Bytes, BlobError> {
+        match self.open(DEFAULT_MAX_MEMORY_BYTES).await? {
+            (_, Body::Inline(bytes)) => Ok(bytes),
+            (description, Body::Pieces(blob, source)) => {
+                let storage = Arc::new(MemoryStorage::with_length(description.length)?);
+                self.write_pieces(description, (blob, source), storage.clone()).await?;
+                Ok(storage.freeze())
+            }
+        }
+    }
+
+    /// Writes the blob to `storage`, from offset 0. The node reads it back for as long as it serves the blob.
+    pub async fn write_to(mut self, storage: Arc<dyn Storage>) -> Result<Description, BlobError> {
+        let (description, body) = self.open(MAX_BLOB_BYTES).await?;
+        match body {
+            Body::Inline(bytes) => run_blocking(move || storage.write_at(0, &bytes)).await?,
+            Body::Pieces(blob, source) => self.write_pieces(description, (blob, source), storage).await?,
+        }
+        Ok(description)
+    }
+
+    async fn open(&mut self, default_max_length: u64) -> Result<(Description, Body), BlobError> {
+        let blob = match &self.origin {
+            Origin::Reference(blob) => blob.clone(),
+            Origin::Uri(uri) => self.blobs.node().connect(uri).await?,
+        };
+        let OpenedBlob { description, content, source } = flatten_result(blob.open().cancel_on_drop().await)?;
+        let Description { hash, length } = description;
+        let max_length = self.max_length.unwrap_or(default_max_length).min(MAX_BLOB_BYTES);
+        if length > max_length {
+            return Err(BlobError::TooLong { length, max_length });
+        }
+        if let Some(expected) = self.expected_hash.filter(|&expected| expected != hash) {
+            return Err(BlobError::UnexpectedHash { expected, actual: hash });
+        }
+        match (content, source, length <= MAX_INLINE_BYTES) {
+            (Some(stream), _, true) => Ok((description, Body::Inline(self.read_inline(stream, description).await?))),
+            (_, Some(source), false) => Ok((description, Body::Pieces(blob, source))),
+            _ => Err(BlobError::InvalidData(format!("`open` returned the wrong form for a length of {length}"))),
+        }
+    }
+
+    async fn read_inline(&mut self, stream: ByteStream, description: Description) -> Result<Bytes, BlobError> {
+        let Description { hash, length } = description;
+        let mut bytes = Vec::with_capacity(length as usize + 1);
+        stream.take(length + 1).read_to_end(&mut bytes).await.map_err(BlobError::Stream)?;
+        self.blobs.traffic().record_receipt(bytes.len() as u64, None);
+        if bytes.len() as u64 != length || BlobHash::compute(&bytes) != hash {
+            return Err(BlobError::InvalidData(format!(
+                "the content does not match its hash and its length of {length}"
+            )));
+        }
+        (self.progress_callback)(Progress { verified_bytes: length, length });
+        Ok(bytes.into())
+    }
+
+    async fn save_pieces(
+        &mut self,
+        description: Description,
+        host: (BlobRef, SourceRef),
+        path: &Path,
+    ) -> Result<(), BlobError> {
+        let blobs = self.blobs.clone();
+        let file = scopeguard::guard(Arc::new(PartialFile::lock(path).await?), |file| {
+            blobs.schedule_expiry(file.destination_directory());
+        });
+        let result = self.complete_file(description, host, &file).await;
+        // What a host with invalid data has left is useless, and a full disk needs the space.
+        let is_discarded = match &result {
+            Err(BlobError::Io(error)) => matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded),
+            result => matches!(result, Err(BlobError::InvalidData(_))),
+        };
+        if result.is_ok() || is_discarded {
+            let file = ScopeGuard::into_inner(file);
+            if is_discarded {
+                _ = tokio::task::spawn_blocking(move || file.remove()).await;
+            }
+        }
+        result
+    }
+
+    async fn complete_file(
+        &mut self,
+        description: Description,
+        host: (BlobRef, SourceRef),
+        file: &Arc<PartialFile>,
+    ) -> Result<(), BlobError> {
+        let (loaded_file, lifetime) = (file.clone(), self.blobs.config().partial_file_lifetime);
+        let content = run_cancellable(move |cancellation| {
+            _ = remove_expired_partial_files(loaded_file.destination_directory(), lifetime);
+            loaded_file.load_content(description, cancellation).map(Arc::new)
+        })
+        .await?;
+        let member = self.download(&content, host, || file.has_waiter()).await?;
+        file.clone().commit(&content).await?;
+        self.blobs.serve_in_background(member);
+        Ok(())
+    }
+
+    async fn write_pieces(
+        &mut self,
+        description: Description,
+        host: (BlobRef, SourceRef),
+        storage: Arc<dyn Storage>,
+    ) -> Result<(), BlobError> {
+        let content =
+            Arc::new(Content::new(description, storage, create_tree_storage(Layout::new(description.length)?)?)?);
+        let member = self.download(&content, host, || false).await?;
+        content.seal().await?;
+        self.blobs.serve_in_background(member);
+        Ok(())
+    }
+
+    /// Completes `content`, through as many references to the host as that takes.
+    async fn download(
+        &mut self,
+        content: &Arc<Content>,
+        mut host: (BlobRef, SourceRef),
+        has_waiter: impl Fn() -> bool,
+    ) -> Result<Member, BlobError> {
+        let Self { blobs, origin, reconnect_timeout, progress_callback, .. } = self;
+        let mut member = blobs.create_member(content);
+        let (layout, mut reported_bytes, mut last_progress_at) = (content.layout(), None, Instant::now());
+        loop {
+            let report_progress = |pieces: &PieceSet| {
+                let verified_bytes = layout.count_bytes(pieces);
+                if reported_bytes.replace(verified_bytes) != Some(verified_bytes) {
+                    last_progress_at = Instant::now();
+                    progress_callback(Progress { verified_bytes, length: layout.length() });
+                }
+                let is_superseded = last_progress_at.elapsed() >= SUPERSEDE_DELAY && has_waiter();
+                if is_superseded { Err(BlobError::Superseded) } else { Ok(()) }
+            };
+            let result = download_pieces(blobs, &host.0, host.1, &mut member, content, report_progress).await;
+            match (result, &*origin) {
+                (Ok(()), _) => return Ok(member),
+                (
+                    Err(error @ (BlobError::Reference(_) | BlobError::Call(_) | BlobError::Stream(_))),
+                    Origin::Uri(uri),
+                ) => {
+                    let remaining = reconnect_timeout.saturating_sub(last_progress_at.elapsed());
+                    let reopened = tokio::time::timeout(remaining, reopen_blob(blobs, uri, content.description()));
+                    host = reopened.await.unwrap_or(Err(error))?;
+                }
+                (Err(error), _) => return Err(error),
+            }
+        }
+    }
+}
+
+/// Waits until `uri` is reachable again.
+async fn reopen_blob(blobs: &Blobs, uri: &Uri, expected: Description) -> Result<(BlobRef, SourceRef), BlobError> {
+    let mut connection = Reconnecting::<BlobRef>::new(blobs.node(), uri.clone());
+    loop {
+        tokio::time::sleep(RECONNECT_DELAY).await;
+        let stopped = BlobError::Reference(tercet::ReferenceError::Session(tercet::SessionError::LocalShutdown));
+        let blob = connection.next_reference().await.ok_or(stopped)?;
+        match flatten_result(blob.open().cancel_on_drop().await) {
+            Ok(OpenedBlob { description, source: Some(source), .. }) if description == expected => {
+                return Ok((blob, source));
+            }
+            Ok(opened) => {
+                return Err(BlobError::UnexpectedHash { expected: expected.hash, actual: opened.description.hash });
+            }
+            Err(_) => connection = Reconnecting::new(blobs.node(), uri.clone()),
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! The objects of a blob's host.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tercet::{ByteStream, Context, Grant, Node, ReferenceState, Remote};
+
+use crate::content::Content;
+use crate::mesh::{Link, SourceObject, Tracker, Uploader};
+use crate::protocol::{
+    Blob, Introduction, Joined, MAX_INLINE_BYTES, MAX_PEERS, Membership, MembershipRef, OpenedBlob, SourceRef,
+};
+use crate::traffic::Traffic;
+use crate::transfer::Sender;
+use crate::{BlobConfig, Description, Location};
+
+const MIN_SOURCE_LIFETIME: Duration = Duration::from_secs(1);
+
+/// Dropping it releases the members' sources, which ends their serving.
+pub(crate) struct HostedBlob {
+    content: Arc<Content>,
+    traffic: Arc<Traffic>,
+    uploader: Arc<Uploader>,
+    tracker: Arc<Mutex<Tracker<SourceRef>>>,
+    source_lifetime: Duration,
+}
+
+impl HostedBlob {
+    pub fn new(content: Content, traffic: Arc<Traffic>, config: &BlobConfig) -> Self {
+        let content = Arc::new(content);
+        let sender = Sender::new(content.clone(), traffic.clone(), None, config.misbehavior);
+        let uploader = Uploader::new(sender, content.layout(), true);
+        let tracker = Tracker::new(|source: &SourceRef| source.state() == ReferenceState::Healthy);
+        let source_lifetime = config.source_lifetime.max(MIN_SOURCE_LIFETIME);
+        Self { content, traffic, uploader, tracker: Arc::new(Mutex::new(tracker)), source_lifetime }
+    }
+
+    /// It is returned through the caller's gift, so it ends with that gift.
+    fn create_source(&self, node: &Node) -> SourceRef {
+        SourceRef::new(node, SourceObject { uploader: self.uploader.clone(), greetings: None })
+    }
+}
+
+impl Blob for HostedBlob {
+    async fn get_description(&self) -> Description {
+        self.content.description()
+    }
+
+    async fn open(&self, context: Context) -> Result<OpenedBlob, String> {
+        let description = self.content.description();
+        if description.length > MAX_INLINE_BYTES {
+            return Ok(OpenedBlob { description, content: None, source: Some(self.create_source(context.node())) });
+        }
+        let bytes = self.content.clone().run_job(Content::read_to_end).await.map_err(|error| error.to_string())?;
+        self.traffic.statistics.lock().sent_bytes += description.length;
+        Ok(OpenedBlob { description, content: Some(ByteStream::from(bytes)), source: None })
+    }
+
+    async fn join(&self, context: Context, location: Location, source: Option<SourceRef>) -> Result<Joined, String> {
+        if let Some(source) = &source {
+            source.ready().await.map_err(|error| error.to_string())?;
+            if source.object_id().map(|id| id.host()) != Some(context.caller()) {
+                return Err("`source` is not hosted by the caller".into());
+            }
+        }
+        let (member_id, links) = self.tracker.lock().add_member(context.caller(), location, source.clone());
+        let source_lifetime = self.source_lifetime;
+        let entry = MemberEntry { member_id, tracker: Arc::downgrade(&self.tracker), source_lifetime };
+        let introductions = entry.create_introductions(links);
+        Ok(Joined { member_id, membership: MembershipRef::new(context.node(), entry), introductions })
+    }
+}
+
+struct MemberEntry {
+    member_id: u64,
+    tracker: Weak<Mutex<Tracker<SourceRef>>>,
+    source_lifetime: Duration,
+}
+
+impl MemberEntry {
+    fn create_introductions(&self, links: Vec<Link<SourceRef>>) -> Vec<Introduction> {
+        let lifetime = self.source_lifetime;
+        let create_introduction = |Link::<SourceRef> { member_id, node_id, shared_depth, source }| {
+            let source = source.restrict(Grant::new().lifetime(lifetime).no_onward_gifts());
+            Introduction { member_id, node_id, shared_depth, lifetime, source }
+        };
+        links.into_iter().map(create_introduction).collect()
+    }
+}
+
+impl Membership for MemberEntry {
+    async fn introduce(&self, renewed_ids: Vec<u64>, additional_count: usize) -> Result<Vec<Introduction>, String> {
+        let peer_count = renewed_ids.len().saturating_add(additional_count);
+        if peer_count > MAX_PEERS {
+            return Err(format!("the request names {peer_count} peers, and the limit is {MAX_PEERS}"));
+        }
+        let tracker = self.tracker.upgrade().ok_or("the blob is no longer hosted")?;
+        let links = tracker.lock().find_peers(self.member_id, &renewed_ids, additional_count);
+        Ok(self.create_introductions(links))
+    }
+}
+
+impl Drop for MemberEntry {
+    fn drop(&mut self) {
+        let _source = self.tracker.upgrade().and_then(|tracker| tracker.lock().remove_member(self.member_id));
+    }
+}

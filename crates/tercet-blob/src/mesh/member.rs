@@ -1,0 +1,117 @@
+//! A recipient's side of its membership, and the source that it hosts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tercet::{Grant, Node, ReferenceState, Remote};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::uploader::{SourceObject, Uploader};
+use crate::error::flatten_result;
+use crate::protocol::{BlobRef, Introduction, MAX_PEERS, MembershipRef, SourceRef};
+use crate::{BlobError, Location};
+
+/// One fetch's part in the mesh. Dropping it ends the serving at once.
+pub(crate) struct Member {
+    pub(super) registration: Registration,
+    pub(super) greetings: mpsc::Receiver<Introduction>,
+    pub(super) uploader: CloseOnDrop,
+}
+
+#[derive(derive_more::Deref)]
+pub(super) struct CloseOnDrop(Arc<Uploader>);
+
+pub(super) struct Registration {
+    location: Location,
+    /// `None` if the node uploads nothing.
+    source: Option<SourceRef>,
+    is_listening: bool,
+    /// The member ID and the entry at the host.
+    membership: Mutex<Option<(u64, MembershipRef)>>,
+}
+
+impl Member {
+    pub fn new(node: &Node, location: Location, uploader: Arc<Uploader>, is_serving: bool) -> Self {
+        let (sender, greetings) = mpsc::channel(MAX_PEERS);
+        let object = SourceObject { uploader: uploader.clone(), greetings: Some(sender) };
+        let source = is_serving.then(|| SourceRef::new(node, object));
+        let is_listening = !node.addresses().is_empty();
+        let registration = Registration { location, source, is_listening, membership: Mutex::default() };
+        Self { registration, greetings, uploader: CloseOnDrop(uploader) }
+    }
+
+    /// Serves the complete copy until no node holds its source, or none has read for `idle_timeout`.
+    pub async fn serve_copy(self, idle_timeout: Duration) {
+        let Self { registration: Registration { source, membership, .. }, mut greetings, uploader } = self;
+        drop(source);
+        let hold_membership = async {
+            if let Some((_, membership)) = membership.into_inner() {
+                membership.wait_for_state(|state| *state == ReferenceState::Draining).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = hold_membership => {}
+            () = async { while greetings.recv().await.is_some() {} } => {}
+            () = uploader.wait_until_idle(idle_timeout) => {}
+        }
+    }
+}
+
+impl Drop for CloseOnDrop {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+impl Registration {
+    pub fn member_id(&self) -> Option<u64> {
+        self.membership.lock().as_ref().map(|(id, _)| *id)
+    }
+
+    /// Makes the next request join again.
+    pub fn leave(&self) {
+        let _membership = self.membership.lock().take();
+    }
+
+    /// Joins `blob` or asks for further introductions, and gives each introduced peer this node's source.
+    pub async fn request_peers(
+        &self,
+        blob: &BlobRef,
+        renewed_ids: Vec<u64>,
+        additional_count: usize,
+    ) -> Result<Vec<Introduction>, BlobError> {
+        let (requested_at, membership) = (Instant::now(), self.membership.lock().clone());
+        let (member_id, mut introductions) = match membership {
+            Some((member_id, membership)) => {
+                (member_id, flatten_result(membership.introduce(renewed_ids, additional_count).cancel_on_drop().await)?)
+            }
+            None => {
+                let source = self.source.clone().filter(|_| self.is_listening);
+                let joined = flatten_result(blob.join(self.location.clone(), source).cancel_on_drop().await)?;
+                *self.membership.lock() = Some((joined.member_id, joined.membership));
+                (joined.member_id, joined.introductions)
+            }
+        };
+        introductions.truncate(MAX_PEERS);
+        for introduction in &mut introductions {
+            // The peer was a member at some time after the request, so its access ends within one lifetime of that.
+            introduction.lifetime = introduction.lifetime.saturating_sub(requested_at.elapsed());
+            self.greet_peer(member_id, introduction);
+        }
+        Ok(introductions)
+    }
+
+    fn greet_peer(&self, member_id: u64, peer: &Introduction) {
+        let Introduction { shared_depth, lifetime, .. } = *peer;
+        let Some((source, object_id)) = self.source.as_ref().and_then(|source| Some((source, source.object_id()?)))
+        else {
+            return;
+        };
+        let source = source.restrict(Grant::new().lifetime(lifetime).no_onward_gifts());
+        let greeting = Introduction { member_id, node_id: object_id.host(), shared_depth, lifetime, source };
+        _ = peer.source.greet(greeting).detach();
+    }
+}

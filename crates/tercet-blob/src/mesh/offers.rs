@@ -1,0 +1,177 @@
+//! Which request a source answers next.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tercet::NodeId;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::window::{Flight, Window};
+use crate::layout::Layout;
+use crate::piece_set::PieceSet;
+use crate::protocol::EndedOffer;
+
+const QUEUE_DURATION: Duration = Duration::from_millis(30);
+const MIN_WINDOW_SIZE: usize = 3;
+/// A window is divided into this many offers, so that the link stays busy while one of them is negotiated.
+const OFFERS_PER_WINDOW: usize = 4;
+/// With the number of reads for each source, this bounds what an interrupted transfer repeats.
+const MAX_OFFER_BYTES: u64 = 16 << 20;
+/// A caller with an overdue offer gets no other one for this long.
+const OVERDUE_PENALTY: Duration = Duration::from_secs(2);
+/// Waiting requests, and separately open offers, of one node, which can run several fetches of the blob.
+const MAX_ENTRIES_PER_CALLER: usize = 16;
+/// A request precedes those that arrived this much earlier, if it is an import or its caller lacks every available piece.
+const PRIORITY_DURATION: Duration = Duration::from_millis(400);
+
+/// Bandwidth for `piece_count` pieces.
+pub(super) struct Reservation {
+    pub id: u64,
+    pub piece_count: usize,
+    pub proposed: Option<PieceSet>,
+}
+
+pub(super) struct OfferQueue {
+    window: Window,
+    max_piece_count: usize,
+    requests: Vec<Request>,
+    offers: Vec<OpenOffer>,
+    next_offer_id: u64,
+    min_latencies: FxHashMap<NodeId, Option<Duration>>,
+    /// At the blob's host, how often each piece was proposed or sent.
+    send_counts: Option<Vec<u8>>,
+}
+
+struct Request {
+    caller: NodeId,
+    missing: PieceSet,
+    is_import: bool,
+    arrived_at: Instant,
+    reply: oneshot::Sender<Reservation>,
+}
+
+struct OpenOffer {
+    id: u64,
+    caller: NodeId,
+    flight: Flight,
+    /// What it has added to `send_counts`.
+    counted_pieces: PieceSet,
+}
+
+impl OfferQueue {
+    pub fn new(now: Instant, layout: Layout, is_host: bool) -> Self {
+        Self {
+            window: Window::new(now, QUEUE_DURATION, MIN_WINDOW_SIZE),
+            max_piece_count: (MAX_OFFER_BYTES / layout.piece_bytes()).max(1) as usize,
+            requests: Vec::new(),
+            offers: Vec::new(),
+            next_offer_id: 0,
+            min_latencies: FxHashMap::default(),
+            send_counts: is_host.then(|| vec![0; layout.piece_count()]),
+        }
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    /// Dropping the receiver withdraws the request.
+    pub fn add_request(
+        &mut self,
+        now: Instant,
+        caller: NodeId,
+        missing: PieceSet,
+        is_import: bool,
+    ) -> Result<oneshot::Receiver<Reservation>, String> {
+        let is_waiting = |request: &&Request| request.caller == caller && !request.reply.is_closed();
+        if self.requests.iter().filter(is_waiting).count() >= MAX_ENTRIES_PER_CALLER {
+            return Err(format!("the caller already has {MAX_ENTRIES_PER_CALLER} waiting requests"));
+        }
+        let (reply, receiver) = oneshot::channel();
+        self.requests.push(Request { caller, missing, is_import, arrived_at: now, reply });
+        Ok(receiver)
+    }
+
+    /// Answers requests for the `available` pieces while the window has room.
+    pub fn make_offers(&mut self, now: Instant, available: &PieceSet) {
+        self.requests.retain(|request| !request.reply.is_closed());
+        while self.window.count_in_flight(now, self.offers.iter().map(|offer| &offer.flight)) < self.window.size() {
+            let Some(index) = self.find_next_request(now, available) else { return };
+            let Request { caller, missing, reply, .. } = self.requests.swap_remove(index);
+            let share = self.window.size().div_ceil(OFFERS_PER_WINDOW).min(self.max_piece_count);
+            let piece_count = share.min(missing.intersection_count(available));
+            let proposed = self.send_counts.as_ref().map(|counts| missing.select_lowest(piece_count, counts, 0));
+            let id = self.open_offer(now, caller, piece_count, proposed.clone().unwrap_or_default());
+            _ = reply.send(Reservation { id, piece_count, proposed });
+        }
+    }
+
+    /// Replaces what the offer has reserved with what its caller reads.
+    pub fn record_read(&mut self, caller: NodeId, offer_id: u64, pieces: &PieceSet) {
+        let Some(index) = self.find_offer(caller, offer_id) else { return };
+        let offer = &mut self.offers[index];
+        offer.flight.piece_count = offer.flight.piece_count.min(pieces.count_ones(..));
+        let proposed = std::mem::replace(&mut offer.counted_pieces, pieces.clone());
+        self.add_send_counts(&proposed, -1);
+        self.add_send_counts(pieces, 1);
+    }
+
+    pub fn end_offer(&mut self, now: Instant, caller: NodeId, ended: EndedOffer) {
+        let Some(index) = self.find_offer(caller, ended.id) else { return };
+        let offer = self.offers.remove(index);
+        match ended.is_delivered {
+            true => self.window.record_delivery(now, offer.flight, self.min_latencies.entry(caller).or_default()),
+            false => self.add_send_counts(&offer.counted_pieces, -1),
+        }
+    }
+
+    pub fn remove_caller(&mut self, caller: NodeId) {
+        self.requests.retain(|request| request.caller != caller);
+        self.offers.retain(|offer| offer.caller != caller);
+        self.min_latencies.remove(&caller);
+    }
+
+    fn find_next_request(&self, now: Instant, available: &PieceSet) -> Option<usize> {
+        let penalized_ages = self.window.overdue_age()..self.window.overdue_age() + OVERDUE_PENALTY;
+        let is_penalized = |caller| {
+            let mut offers = self.offers.iter().filter(|offer| offer.caller == caller);
+            offers.any(|offer| penalized_ages.contains(&(now - offer.flight.started_at)))
+        };
+        let available_count = available.count_ones(..) as f64;
+        let compute_priority = |request: &Request| {
+            let useful_count = request.missing.intersection_count(available);
+            (useful_count > 0 && !is_penalized(request.caller)).then(|| {
+                let weight = if request.is_import { 1.0 } else { useful_count as f64 / available_count };
+                now - request.arrived_at + PRIORITY_DURATION.mul_f64(weight)
+            })
+        };
+        let priorities = self.requests.iter().enumerate();
+        priorities
+            .filter_map(|(index, request)| Some((compute_priority(request)?, index)))
+            .max()
+            .map(|(_, index)| index)
+    }
+
+    fn open_offer(&mut self, now: Instant, caller: NodeId, piece_count: usize, counted_pieces: PieceSet) -> u64 {
+        let indices = Vec::from_iter((0..self.offers.len()).filter(|&index| self.offers[index].caller == caller));
+        if indices.len() >= MAX_ENTRIES_PER_CALLER {
+            self.offers.remove(indices[0]);
+        }
+        self.next_offer_id += 1;
+        self.add_send_counts(&counted_pieces, 1);
+        let flight = self.window.start_flight(now, piece_count);
+        self.offers.push(OpenOffer { id: self.next_offer_id, caller, flight, counted_pieces });
+        self.next_offer_id
+    }
+
+    fn find_offer(&self, caller: NodeId, id: u64) -> Option<usize> {
+        self.offers.iter().position(|offer| offer.id == id && offer.caller == caller)
+    }
+
+    fn add_send_counts(&mut self, pieces: &PieceSet, change: i8) {
+        if let Some(counts) = &mut self.send_counts {
+            pieces.ones().for_each(|index| counts[index] = counts[index].saturating_add_signed(change));
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Which pieces a recipient takes from which source.
+
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use tercet::NodeId;
+
+use crate::piece_set::PieceSet;
+
+/// The gateways of a group divide its imports in this many stripes.
+const STRIPE_COUNT: usize = 256;
+const PIECES_PER_STRIPE_RUN: usize = 2;
+/// With fewer responsive peers, which may all be slow, a recipient takes any piece from the host.
+const MIN_PEERS_TO_SPARE_HOST: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum SourceKey {
+    Host,
+    Member { node_id: NodeId, member_id: u64 },
+}
+
+impl SourceKey {
+    pub fn node_id(self) -> Option<NodeId> {
+        match self {
+            Self::Host => None,
+            Self::Member { node_id, .. } => Some(node_id),
+        }
+    }
+}
+
+/// What a recipient knows of its sources' pieces.
+///
+/// It takes a piece from the nearest source that has it; the host is the farthest. Of the pieces that no nearer peer has, it
+/// imports only its own stripes.
+pub(super) struct Picker {
+    piece_count: usize,
+    sources: FxHashMap<SourceKey, SourceView>,
+    /// How many peers have each piece.
+    holder_counts: Vec<u8>,
+}
+
+struct SourceView {
+    /// `None` for the host, which orders before every `Some`.
+    shared_depth: Option<u8>,
+    import_depth: u8,
+    is_responsive: bool,
+    available: PieceSet,
+    /// `available` at the last two calls of `age_pieces`, the older first.
+    snapshots: [PieceSet; 2],
+    /// The stripes that this recipient imports from it, and the member IDs from which they were computed.
+    stripes: (Vec<u64>, PieceSet),
+}
+
+impl Picker {
+    pub fn new(piece_count: usize) -> Self {
+        Self { piece_count, sources: FxHashMap::default(), holder_counts: vec![0; piece_count] }
+    }
+
+    pub fn add_source(&mut self, key: SourceKey, shared_depth: Option<u8>) {
+        let empty = PieceSet::empty(self.piece_count);
+        self.sources.entry(key).or_insert_with(|| SourceView {
+            shared_depth,
+            import_depth: u8::MAX,
+            is_responsive: true,
+            available: empty.clone(),
+            snapshots: [empty.clone(), empty.clone()],
+            stripes: (Vec::new(), empty),
+        });
+    }
+
+    pub fn remove_source(&mut self, key: SourceKey) {
+        self.update_source(key, PieceSet::empty(self.piece_count), u8::MAX);
+        self.sources.remove(&key);
+    }
+
+    pub fn update_source(&mut self, key: SourceKey, available: PieceSet, import_depth: u8) {
+        let Some(source) = self.sources.get_mut(&key) else { return };
+        if key != SourceKey::Host {
+            available.difference(&source.available).for_each(|index| self.holder_counts[index] += 1);
+            source.available.difference(&available).for_each(|index| self.holder_counts[index] -= 1);
+        }
+        (source.available, source.import_depth) = (available, import_depth);
+    }
+
+    /// The pieces and stripes of an unresponsive source are taken from others.
+    pub fn set_responsive(&mut self, key: SourceKey, is_responsive: bool) {
+        self.sources.entry(key).and_modify(|source| source.is_responsive = is_responsive);
+    }
+
+    pub fn count_responsive_peers(&self) -> usize {
+        self.sources.values().filter(|source| source.is_responsive && source.shared_depth.is_some()).count()
+    }
+
+    /// Returns the lowest `shared_depth` of a responsive peer.
+    pub fn find_import_depth(&self) -> u8 {
+        let sources = self.sources.values().filter(|source| source.is_responsive);
+        sources.filter_map(|source| source.shared_depth).min().unwrap_or(u8::MAX)
+    }
+
+    /// Returns whether some peer is nearer than the source `key`.
+    pub fn is_import(&self, key: SourceKey) -> bool {
+        self.sources.values().any(|other| other.shared_depth > self.sources[&key].shared_depth)
+    }
+
+    /// A piece counts as old once a source has had it for two calls of this.
+    pub fn age_pieces(&mut self) {
+        for source in self.sources.values_mut() {
+            source.snapshots.swap(0, 1);
+            source.snapshots[1].clone_from(&source.available);
+        }
+    }
+
+    /// Returns the pieces of `missing` that the member `own_id` takes from the source `key`.
+    ///
+    /// If its link is idle (`is_starved`), that includes the old pieces, which nearer peers have failed to deliver.
+    pub fn filter_pieces(&mut self, key: SourceKey, missing: PieceSet, own_id: u64, is_starved: bool) -> PieceSet {
+        let depth = self.sources[&key].shared_depth;
+        if depth.is_none() && self.count_responsive_peers() < MIN_PEERS_TO_SPARE_HOST {
+            return missing;
+        }
+        let (mut allowed, mut importer_ids) = (PieceSet::full(self.piece_count), vec![own_id]);
+        for (other_key, other) in
+            self.sources.iter().filter(|(_, other)| other.is_responsive && other.shared_depth > depth)
+        {
+            allowed.difference_with(&other.available);
+            if let (SourceKey::Member { member_id, .. }, true) = (other_key, Some(other.import_depth) <= depth) {
+                importer_ids.push(*member_id);
+            }
+        }
+        let source = self.sources.get_mut(&key).expect("indexed above");
+        if source.stripes.0 != importer_ids {
+            source.stripes.1 = assign_stripes(self.piece_count, own_id, &importer_ids);
+            source.stripes.0 = importer_ids;
+        }
+        allowed.intersect_with(&source.stripes.1);
+        if is_starved {
+            allowed.union_with(&source.snapshots[0]);
+        }
+        missing.restricted_to(&allowed)
+    }
+
+    /// Returns up to `count` of the `candidates` that the source `key` has: those that it proposes, or else the rarest.
+    pub fn select_pieces(
+        &self,
+        key: SourceKey,
+        candidates: PieceSet,
+        proposed: Option<&PieceSet>,
+        count: usize,
+    ) -> PieceSet {
+        let mut candidates = candidates.restricted_to(&self.sources[&key].available);
+        if let Some(proposed) = proposed.filter(|proposed| !proposed.is_disjoint(&candidates)) {
+            candidates.intersect_with(proposed);
+        }
+        let start_index = if proposed.is_some() { 0 } else { rand::rng().random_range(..self.piece_count) };
+        candidates.select_lowest(count, &self.holder_counts, start_index)
+    }
+}
+
+/// Returns the pieces of the member `own_id`, by rendezvous hashing.
+fn assign_stripes(piece_count: usize, own_id: u64, importer_ids: &[u64]) -> PieceSet {
+    let compute_scores = |id: u64| {
+        let mut scores = [0; STRIPE_COUNT];
+        blake3::Hasher::new().update(&id.to_le_bytes()).finalize_xof().fill(&mut scores);
+        scores
+    };
+    let scores = Vec::from_iter(importer_ids.iter().map(|&id| (compute_scores(id), id)));
+    let find_owner = |stripe: usize| scores.iter().map(|(scores, id)| (scores[stripe], *id)).max().map(|(_, id)| id);
+    let is_owned = Vec::from_iter((0..STRIPE_COUNT).map(|stripe| find_owner(stripe) == Some(own_id)));
+    let mut pieces = PieceSet::empty(piece_count);
+    pieces.extend((0..piece_count).filter(|index| is_owned[index / PIECES_PER_STRIPE_RUN % STRIPE_COUNT]));
+    pieces
+}

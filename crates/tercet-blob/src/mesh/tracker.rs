@@ -1,0 +1,168 @@
+//! The host's table of recipients, and its choice of their peers.
+
+use std::collections::HashMap;
+
+use indexmap::IndexSet;
+use rand::Rng;
+use tercet::NodeId;
+
+use crate::Location;
+
+/// The members of a group that have links out of it. They all know one another, so they can divide its imports.
+const MAX_GATEWAYS: usize = 8;
+/// The links that a new member gets. Later members double that on average.
+const LINK_COUNT: usize = 6;
+/// The fewest links that a gateway gets to other groups.
+const MIN_OUTWARD_LINK_COUNT: usize = 3;
+/// Further members of one node fetch, but are not introduced to later ones, so one node cannot fill the table.
+const MAX_SOURCES_PER_NODE: usize = 2;
+const SAMPLES_PER_LINK: usize = 8;
+
+/// `S` is a member's source.
+pub(crate) struct Tracker<S> {
+    members: HashMap<u64, Member<S>>,
+    /// By the prefix of their members' locations.
+    groups: HashMap<String, Group>,
+    source_counts: HashMap<NodeId, usize>,
+    next_member_id: u64,
+    is_usable: fn(&S) -> bool,
+}
+
+struct Member<S> {
+    node_id: NodeId,
+    location: Location,
+    source: Option<S>,
+    link_count: usize,
+}
+
+#[derive(Default)]
+struct Group {
+    /// The gateways of its subgroups, and the members that are in no subgroup.
+    member_ids: IndexSet<u64>,
+    gateway_ids: Vec<u64>,
+}
+
+/// A member that another one may fetch from.
+pub(crate) struct Link<S> {
+    pub member_id: u64,
+    pub node_id: NodeId,
+    pub shared_depth: u8,
+    pub source: S,
+}
+
+impl<S: Clone> Tracker<S> {
+    pub fn new(is_usable: fn(&S) -> bool) -> Self {
+        let (members, groups, source_counts) = Default::default();
+        Self { members, groups, source_counts, next_member_id: 0, is_usable }
+    }
+
+    /// Returns the new member's ID and its peers.
+    pub fn add_member(&mut self, node_id: NodeId, location: Location, source: Option<S>) -> (u64, Vec<Link<S>>) {
+        self.next_member_id += 1;
+        let id = self.next_member_id;
+        let source =
+            source.filter(|_| self.source_counts.get(&node_id).is_none_or(|&count| count < MAX_SOURCES_PER_NODE));
+        let has_source = source.is_some();
+        if has_source {
+            *self.source_counts.entry(node_id).or_default() += 1;
+        }
+        self.members.insert(id, Member { node_id, location: location.clone(), source, link_count: 0 });
+
+        let mut peer_ids = IndexSet::new();
+        for (depth, name) in location.list_groups().into_iter().enumerate().rev() {
+            let gateway_ids = self.list_usable_gateways(name);
+            let is_gateway = has_source && gateway_ids.len() < MAX_GATEWAYS;
+            if is_gateway {
+                peer_ids.extend(&gateway_ids);
+            } else {
+                let count = LINK_COUNT.saturating_sub(peer_ids.len()).max(MIN_OUTWARD_LINK_COUNT);
+                self.sample_peers(id, depth, count, &mut peer_ids);
+            }
+            if has_source {
+                let group = self.groups.entry(name.to_owned()).or_default();
+                group.member_ids.insert(id);
+                group.gateway_ids = gateway_ids.into_iter().chain(is_gateway.then_some(id)).collect();
+            }
+            if !is_gateway && !peer_ids.is_empty() {
+                break;
+            }
+        }
+        self.count_links(id, &peer_ids);
+        (id, self.create_links(id, peer_ids))
+    }
+
+    /// Returns those of `renewed_ids` that are still members, and up to `additional_count` others from all distances.
+    pub fn find_peers(&mut self, id: u64, renewed_ids: &[u64], additional_count: usize) -> Vec<Link<S>> {
+        let Some(member) = self.members.get(&id) else { return Vec::new() };
+        let mut peer_ids = IndexSet::from_iter(renewed_ids.iter().copied());
+        let renewed_count = peer_ids.len();
+        for depth in (0..member.location.list_groups().len()).rev() {
+            let remaining_count = renewed_count + additional_count - peer_ids.len();
+            self.sample_peers(id, depth, remaining_count / (depth + 1), &mut peer_ids);
+        }
+        self.count_links(id, &peer_ids.iter().copied().skip(renewed_count).collect());
+        self.create_links(id, peer_ids)
+    }
+
+    /// Returns the member's source, which the caller drops outside its lock.
+    pub fn remove_member(&mut self, id: u64) -> Option<S> {
+        let Member { node_id, location, source, .. } = self.members.remove(&id)?;
+        let source = source?;
+        for name in location.list_groups() {
+            let Some(group) = self.groups.get_mut(name) else { continue };
+            group.member_ids.swap_remove(&id);
+            group.gateway_ids.retain(|&gateway_id| gateway_id != id);
+            if group.member_ids.is_empty() {
+                self.groups.remove(name);
+            }
+        }
+        if let Some(count @ 2..) = self.source_counts.remove(&node_id) {
+            self.source_counts.insert(node_id, count - 1);
+        }
+        Some(source)
+    }
+
+    fn list_usable_gateways(&self, group_name: &str) -> Vec<u64> {
+        let gateway_ids = self.groups.get(group_name).into_iter().flat_map(|group| &group.gateway_ids);
+        gateway_ids.copied().filter(|&id| self.find_usable_source(id).is_some()).collect()
+    }
+
+    fn find_usable_source(&self, id: u64) -> Option<&S> {
+        self.members.get(&id)?.source.as_ref().filter(|source| (self.is_usable)(source))
+    }
+
+    /// Adds up to `count` random members that share exactly `depth` components with the member `id`.
+    ///
+    /// Each is the one with fewer links out of two, which keeps the early members from collecting many.
+    fn sample_peers(&self, id: u64, depth: usize, count: usize, peer_ids: &mut IndexSet<u64>) {
+        let location = &self.members[&id].location;
+        let Some(Group { member_ids, .. }) = self.groups.get(location.list_groups()[depth]) else { return };
+        let mut rng = rand::rng();
+        for _ in 0..count {
+            let samples = (0..SAMPLES_PER_LINK).map(|_| member_ids[rng.random_range(..member_ids.len())]);
+            let candidates = samples.filter(|&other_id| {
+                other_id != id
+                    && !peer_ids.contains(&other_id)
+                    && usize::from(self.members[&other_id].location.compute_shared_depth(location)) == depth
+                    && self.find_usable_source(other_id).is_some()
+            });
+            let chosen_id = candidates.take(2).min_by_key(|other_id| self.members[other_id].link_count);
+            peer_ids.extend(chosen_id);
+        }
+    }
+
+    fn count_links(&mut self, id: u64, peer_ids: &IndexSet<u64>) {
+        for end_id in peer_ids.iter().flat_map(|&peer_id| [id, peer_id]) {
+            self.members.entry(end_id).and_modify(|member| member.link_count += 1);
+        }
+    }
+
+    fn create_links(&self, id: u64, peer_ids: IndexSet<u64>) -> Vec<Link<S>> {
+        let create_link = |member_id: u64| {
+            let Member { node_id, location, source, .. } = self.members.get(&member_id).filter(|_| member_id != id)?;
+            let shared_depth = location.compute_shared_depth(&self.members[&id].location);
+            Some(Link { member_id, node_id: *node_id, shared_depth, source: source.clone()? })
+        };
+        peer_ids.into_iter().filter_map(create_link).collect()
+    }
+}

@@ -1,0 +1,216 @@
+//! The object through which a node serves its copy of a blob.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tercet::{ByteStream, Context, NodeId};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::offers::{OfferQueue, Reservation};
+use crate::layout::Layout;
+use crate::piece_set::PieceSet;
+use crate::protocol::{EndedOffer, Introduction, MAX_PEERS, Offer, OfferRequest, Source};
+use crate::transfer::Sender;
+
+/// A request returns without bandwidth after this time, so that its caller learns what the source has and that it is alive.
+pub(super) const OFFER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same for a caller that waits to be admitted, as most recipients of a popular blob do at its host.
+pub(super) const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The recipients that a host serves at a time.
+const MAX_HOST_CALLERS: usize = 24;
+/// An admitted caller that has read nothing for this long makes room for another.
+const CALLER_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How soon an offer that has become overdue frees its part of the window.
+const TIMER_INTERVAL: Duration = Duration::from_millis(40);
+
+pub(crate) struct Uploader {
+    sender: Arc<Sender>,
+    layout: Layout,
+    admission: Arc<Semaphore>,
+    /// See [`Offer::import_depth`].
+    import_depth: AtomicU8,
+    state: Mutex<State>,
+}
+
+struct State {
+    queue: OfferQueue,
+    callers: FxHashMap<NodeId, AdmittedCaller>,
+    last_read_at: Instant,
+    is_timer_running: bool,
+}
+
+struct AdmittedCaller {
+    last_active_at: Instant,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Uploader {
+    pub fn new(sender: Sender, layout: Layout, is_host: bool) -> Arc<Self> {
+        let now = Instant::now();
+        let queue = OfferQueue::new(now, layout, is_host);
+        Arc::new(Self {
+            sender: Arc::new(sender),
+            layout,
+            admission: Arc::new(Semaphore::new(if is_host { MAX_HOST_CALLERS } else { MAX_PEERS })),
+            import_depth: AtomicU8::new(u8::MAX),
+            state: Mutex::new(State {
+                queue,
+                callers: FxHashMap::default(),
+                last_read_at: now,
+                is_timer_running: false,
+            }),
+        })
+    }
+
+    /// Releases the content, although other nodes may still hold references to the source.
+    pub fn close(&self) {
+        self.sender.close();
+        self.admission.close();
+    }
+
+    /// Waits until no caller has read for `duration`.
+    pub async fn wait_until_idle(&self, duration: Duration) {
+        let mut remaining = duration;
+        while !remaining.is_zero() {
+            sleep(remaining).await;
+            remaining = duration.saturating_sub(self.state.lock().last_read_at.elapsed());
+        }
+    }
+
+    /// Offers the pieces that the content has gained.
+    pub(super) fn announce_pieces(self: &Arc<Self>) {
+        self.update(|_, _| ());
+    }
+
+    pub(super) fn set_import_depth(&self, depth: u8) {
+        self.import_depth.store(depth, Relaxed);
+    }
+
+    async fn wait_for_reservation(
+        self: &Arc<Self>,
+        context: &Context,
+        request: OfferRequest,
+    ) -> Result<Option<Reservation>, String> {
+        let (caller, missing) = (context.caller(), PieceSet::decode(&request.missing, self.layout.piece_count())?);
+        if !self.state.lock().callers.contains_key(&caller) {
+            let Ok(permit) = self.admission.clone().try_acquire_owned() else {
+                // After this wait, `missing` is outdated.
+                return self.wait_for_admission(caller).await.map(|()| None);
+            };
+            self.update(|state, now| state.admit_caller(now, caller, permit));
+        }
+        let mut receiver = self.update(|state, now| {
+            request.ended_offer.inspect(|&ended| state.end_offer(now, caller, ended));
+            state.queue.add_request(now, caller, missing, request.is_import)
+        })?;
+        if let Ok(result) = timeout(OFFER_TIMEOUT, &mut receiver).await {
+            return Ok(result.ok());
+        }
+        receiver.close();
+        Ok(receiver.try_recv().ok())
+    }
+
+    async fn wait_for_admission(self: &Arc<Self>, caller: NodeId) -> Result<(), String> {
+        if let Ok(result) = timeout(ADMISSION_TIMEOUT, self.admission.clone().acquire_owned()).await {
+            let permit = result.map_err(|_| "this copy of the blob is no longer served")?;
+            self.update(|state, now| state.admit_caller(now, caller, permit));
+        }
+        Ok(())
+    }
+
+    /// Applies `change`, and makes the offers that are then possible.
+    fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut State, Instant) -> T) -> T {
+        let mut state = self.state.lock();
+        let now = Instant::now();
+        let output = change(&mut state, now);
+        let Ok(content) = self.sender.content() else { return output };
+        state.queue.make_offers(now, &content.pieces());
+        if !state.is_timer_running && (state.queue.has_requests() || self.admission.available_permits() == 0) {
+            state.is_timer_running = true;
+            tokio::spawn(self.clone().run_timer());
+        }
+        output
+    }
+
+    async fn run_timer(self: Arc<Self>) {
+        sleep(TIMER_INTERVAL).await;
+        self.update(|state, now| {
+            state.is_timer_running = false;
+            if self.admission.available_permits() == 0 {
+                state.remove_idle_callers(now);
+            }
+        });
+    }
+}
+
+impl State {
+    fn admit_caller(&mut self, now: Instant, caller: NodeId, permit: OwnedSemaphorePermit) {
+        self.callers.insert(caller, AdmittedCaller { last_active_at: now, _permit: permit });
+    }
+
+    fn record_activity(&mut self, now: Instant, caller: NodeId) {
+        self.last_read_at = now;
+        self.callers.entry(caller).and_modify(|caller| caller.last_active_at = now);
+    }
+
+    fn end_offer(&mut self, now: Instant, caller: NodeId, ended: EndedOffer) {
+        if ended.is_delivered {
+            self.record_activity(now, caller);
+        }
+        self.queue.end_offer(now, caller, ended);
+    }
+
+    fn remove_idle_callers(&mut self, now: Instant) {
+        for (caller, _) in self.callers.extract_if(|_, caller| now - caller.last_active_at >= CALLER_IDLE_TIMEOUT) {
+            self.queue.remove_caller(caller);
+        }
+    }
+}
+
+pub(crate) struct SourceObject {
+    pub uploader: Arc<Uploader>,
+    /// Passes greetings to the fetch, and tells it by closing that no node holds the source. `None` at the blob's host.
+    pub greetings: Option<mpsc::Sender<Introduction>>,
+}
+
+impl Source for SourceObject {
+    async fn greet(&self, context: Context, introduction: Introduction) {
+        if let (Some(greetings), true) = (&self.greetings, introduction.node_id == context.caller()) {
+            _ = greetings.try_send(introduction);
+        }
+    }
+
+    async fn request_offer(&self, context: Context, request: OfferRequest) -> Result<Offer, String> {
+        let reservation = tokio::select! {
+            biased;
+            result = self.uploader.wait_for_reservation(&context, request) => result?,
+            () = context.cancelled() => None,
+        };
+        Ok(Offer {
+            id: reservation.as_ref().map(|reservation| reservation.id),
+            piece_count: reservation.as_ref().map_or(0, |reservation| reservation.piece_count),
+            available: self.uploader.sender.content().map_err(|error| error.to_string())?.pieces().encode(),
+            proposed: reservation.and_then(|reservation| Some(reservation.proposed?.encode())),
+            import_depth: self.uploader.import_depth.load(Relaxed),
+        })
+    }
+
+    async fn read(&self, context: Context, pieces: Bytes, offer_id: Option<u64>) -> Result<ByteStream, String> {
+        let pieces = PieceSet::decode(&pieces, self.uploader.layout.piece_count())?;
+        let stream = self.uploader.sender.clone().create_stream(&pieces).map_err(|error| error.to_string())?;
+        self.uploader.update(|state, now| {
+            state.record_activity(now, context.caller());
+            offer_id.inspect(|&id| state.queue.record_read(context.caller(), id, &pieces));
+        });
+        Ok(stream)
+    }
+
+    async fn end_offer(&self, context: Context, offer: EndedOffer) {
+        self.uploader.update(|state, now| state.end_offer(now, context.caller(), offer));
+    }
+}

@@ -1,0 +1,84 @@
+//! The limit on the pieces that are in flight in one direction.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// How long a reduction of the size takes.
+const DECAY_DURATION: Duration = Duration::from_secs(1);
+const INITIAL_LATENCY: Duration = Duration::from_millis(100);
+const LATENCY_WEIGHT: f64 = 0.125;
+/// A transfer is overdue after this many typical latencies.
+const OVERDUE_FACTOR: u32 = 3;
+const MIN_OVERDUE_AGE: Duration = Duration::from_millis(50);
+
+/// Holds as many pieces as the link delivers in `queue_duration`, beyond those that the round trips need.
+///
+/// A larger window would not raise the rate, but each piece would take longer to reach the next recipient. An overdue
+/// transfer does not count, so a slow or dead peer does not leave the link idle.
+pub(super) struct Window {
+    queue_duration: Duration,
+    min_size: f64,
+    size: f64,
+    resized_at: Instant,
+    delivered_count: u64,
+    typical_latency: Duration,
+}
+
+/// The state of a window when a transfer started.
+#[derive(Clone, Copy)]
+pub(super) struct Flight {
+    pub started_at: Instant,
+    pub piece_count: usize,
+    delivered_count: u64,
+}
+
+impl Window {
+    pub fn new(now: Instant, queue_duration: Duration, min_size: usize) -> Self {
+        let min_size = min_size as f64;
+        Self {
+            queue_duration,
+            min_size,
+            size: min_size,
+            resized_at: now,
+            delivered_count: 0,
+            typical_latency: INITIAL_LATENCY,
+        }
+    }
+
+    pub fn size(&self) -> usize {
+        self.size.round() as usize
+    }
+
+    pub fn start_flight(&self, now: Instant, piece_count: usize) -> Flight {
+        Flight { started_at: now, piece_count, delivered_count: self.delivered_count }
+    }
+
+    /// `min_latency` is the shortest latency of that peer's earlier flights, and is updated.
+    pub fn record_delivery(&mut self, now: Instant, flight: Flight, min_latency: &mut Option<Duration>) {
+        let latency = now - flight.started_at;
+        self.delivered_count += flight.piece_count as u64;
+        let target_latency = self.queue_duration + min_latency.unwrap_or_default().mul_f64(1.5);
+        let gain = target_latency.div_duration_f64(latency).min(2.0);
+        let sample = (self.delivered_count - flight.delivered_count) as f64 * gain;
+        let decay = (-(now - self.resized_at).div_duration_f64(DECAY_DURATION)).exp();
+        (self.size, self.resized_at) = (sample.max(self.size * decay).max(self.min_size), now);
+
+        let bounded_latency = latency.min(self.overdue_age());
+        self.typical_latency =
+            self.typical_latency.mul_f64(1.0 - LATENCY_WEIGHT) + bounded_latency.mul_f64(LATENCY_WEIGHT);
+        *min_latency = Some(min_latency.map_or(latency, |earlier| earlier.min(latency)));
+    }
+
+    pub fn overdue_age(&self) -> Duration {
+        (self.typical_latency * OVERDUE_FACTOR).max(MIN_OVERDUE_AGE)
+    }
+
+    pub fn is_overdue(&self, now: Instant, flight: &Flight) -> bool {
+        now - flight.started_at >= self.overdue_age()
+    }
+
+    pub fn count_in_flight<'a>(&self, now: Instant, flights: impl Iterator<Item = &'a Flight>) -> usize {
+        flights.filter(|flight| !self.is_overdue(now, flight)).map(|flight| flight.piece_count).sum()
+    }
+}

@@ -1,0 +1,123 @@
+//! The interfaces through which nodes exchange blobs. Programs need only [`BlobRef`].
+//!
+//! A blob is divided into at most 4,096 pieces of equal size: the smallest power of two that allows it, and at least
+//! 128 KiB. A set of pieces is a bitmap in which piece `i` is bit `i % 8` of byte `i / 8`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tercet::{ByteStream, Context, NodeId};
+
+use crate::{Description, Location};
+
+/// A blob of at most this length is sent in the result of [`Blob::open`].
+pub const MAX_INLINE_BYTES: u64 = 256 << 10;
+/// The most peers of one recipient, and the longest list in any message.
+pub const MAX_PEERS: usize = 40;
+
+/// Immutable content, which [`Blobs::fetch`](crate::Blobs::fetch) copies.
+///
+/// It is read-only, so a gift needs no list of methods.
+#[tercet::interface(concurrent)]
+pub trait Blob {
+    /// Returns the hash and the length.
+    async fn get_description(&self) -> Description;
+    /// Starts a fetch.
+    async fn open(&self, context: Context) -> Result<OpenedBlob, String>;
+    /// Introduces the caller to other recipients, and `source`, which the caller must host, to later ones.
+    async fn join(&self, context: Context, location: Location, source: Option<SourceRef>) -> Result<Joined, String>;
+}
+
+/// A recipient's entry at the blob's host, which ends with this reference.
+#[tercet::interface(concurrent)]
+pub trait Membership {
+    /// Returns new references to the members in `renewed_ids`, and to `additional_count` other members.
+    async fn introduce(&self, renewed_ids: Vec<u64>, additional_count: usize) -> Result<Vec<Introduction>, String>;
+}
+
+/// The verified pieces of one copy of a blob.
+#[tercet::interface(concurrent)]
+pub trait Source {
+    /// Gives this source's node a reference to the caller's own copy.
+    async fn greet(&self, context: Context, introduction: Introduction);
+    /// Waits until the source has one of the missing pieces and the bandwidth to send it, or for a short timeout.
+    async fn request_offer(&self, context: Context, request: OfferRequest) -> Result<Offer, String>;
+    /// Returns `pieces` in ascending order. They are split at every gap and every multiple of 1 MiB, and each segment has the
+    /// encoding of `bao-tree`, with blocks of 64 KiB.
+    async fn read(&self, context: Context, pieces: Bytes, offer_id: Option<u64>) -> Result<ByteStream, String>;
+    /// Frees the bandwidth of an offer.
+    async fn end_offer(&self, context: Context, offer: EndedOffer);
+}
+
+/// The result of [`Blob::open`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OpenedBlob {
+    /// The hash and the length.
+    pub description: Description,
+    /// The whole content, if it has at most [`MAX_INLINE_BYTES`].
+    pub content: Option<ByteStream>,
+    /// Otherwise, the host's copy.
+    pub source: Option<SourceRef>,
+}
+
+/// The result of [`Blob::join`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Joined {
+    /// The caller's ID among the blob's recipients.
+    pub member_id: u64,
+    /// The caller's entry.
+    pub membership: MembershipRef,
+    /// The caller's first peers.
+    pub introductions: Vec<Introduction>,
+}
+
+/// A reference to another recipient's copy.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Introduction {
+    /// That recipient's ID.
+    pub member_id: u64,
+    /// The node that hosts `source`.
+    pub node_id: NodeId,
+    /// The number of leading components that the two recipients' locations have in common.
+    pub shared_depth: u8,
+    /// The lifetime of `source`.
+    pub lifetime: Duration,
+    /// A gift that cannot be passed on.
+    pub source: SourceRef,
+}
+
+/// The argument of [`Source::request_offer`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OfferRequest {
+    /// The pieces that the caller would take from this source.
+    pub missing: Bytes,
+    /// Whether the caller fetches them for nearer recipients too.
+    pub is_import: bool,
+    /// Saves a call of [`Source::end_offer`].
+    pub ended_offer: Option<EndedOffer>,
+}
+
+/// Bandwidth that a source has reserved for one read.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Offer {
+    /// `None` if the request has timed out.
+    pub id: Option<u64>,
+    /// The most pieces that the caller should read.
+    pub piece_count: usize,
+    /// The pieces that the source has.
+    pub available: Bytes,
+    /// From the blob's host, the pieces that it has sent least often.
+    pub proposed: Option<Bytes>,
+    /// The lowest `shared_depth` among the source's own peers.
+    pub import_depth: u8,
+}
+
+/// An offer that the caller has used or declined.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EndedOffer {
+    /// The offer's ID.
+    pub id: u64,
+    /// Whether all the pieces that were read have arrived.
+    pub is_delivered: bool,
+}

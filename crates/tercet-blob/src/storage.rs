@@ -1,0 +1,144 @@
+//! Where a blob's bytes are kept.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tokio_util::sync::CancellationToken;
+
+/// Bytes that can be read and written at any offset, for a blob that is neither a file nor in memory.
+///
+/// The methods are called from several threads at once. A fetch writes only verified bytes, in any order and possibly
+/// twice, and reads them back to serve other recipients.
+pub trait Storage: Send + Sync + 'static {
+    /// Fills `buffer` with the bytes from `offset` on.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Stores `data` at `offset`. A storage that is only hosted need not implement it.
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        Err(io::Error::new(ErrorKind::Unsupported, format!("cannot write {} bytes at offset {offset}", data.len())))
+    }
+
+    /// Returns whether the other methods can wait, as for a disk. They then run on tokio's blocking threads.
+    fn may_block(&self) -> bool {
+        true
+    }
+
+    /// Returns whether the bytes may have changed since they were hashed or written. They are then verified again before
+    /// they are sent.
+    fn may_have_changed(&self) -> bool {
+        false
+    }
+}
+
+pub(crate) struct FileStorage {
+    file: File,
+    /// The offset in the file of the storage's first byte.
+    start: u64,
+    /// The modification time when the content was complete.
+    modified_at: std::sync::OnceLock<std::time::SystemTime>,
+}
+
+impl FileStorage {
+    pub fn new(file: File, start: u64) -> Self {
+        Self { file, start, modified_at: Default::default() }
+    }
+
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
+    /// Makes any later write count as a change.
+    pub fn record_modification_time(&self) -> io::Result<()> {
+        _ = self.modified_at.set(self.file.metadata()?.modified()?);
+        Ok(())
+    }
+}
+
+impl Storage for FileStorage {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, self.start + offset)
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(data, self.start + offset)
+    }
+
+    fn may_have_changed(&self) -> bool {
+        let read_time = || self.file.metadata()?.modified();
+        self.modified_at.get().is_some_and(|&expected| read_time().ok() != Some(expected))
+    }
+}
+
+/// A buffer that is written until it is frozen.
+pub(crate) struct MemoryStorage(RwLock<Buffer>);
+
+enum Buffer {
+    Writable(Vec<u8>),
+    Frozen(Bytes),
+}
+
+impl MemoryStorage {
+    pub fn with_length(length: u64) -> io::Result<Self> {
+        // `vec!` leaves the pages untouched, but aborts the process if the allocation fails.
+        let length = usize::try_from(length).map_err(|_| ErrorKind::OutOfMemory)?;
+        Vec::<u8>::new().try_reserve_exact(length)?;
+        Ok(Self(RwLock::new(Buffer::Writable(vec![0; length]))))
+    }
+
+    pub fn from_bytes(bytes: Bytes) -> Self {
+        Self(RwLock::new(Buffer::Frozen(bytes)))
+    }
+
+    pub fn freeze(&self) -> Bytes {
+        let mut buffer = self.0.write();
+        let bytes = match &mut *buffer {
+            Buffer::Writable(vector) => std::mem::take(vector).into(),
+            Buffer::Frozen(bytes) => bytes.clone(),
+        };
+        *buffer = Buffer::Frozen(bytes.clone());
+        bytes
+    }
+}
+
+impl Storage for MemoryStorage {
+    fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        let buffer = self.0.read();
+        let bytes: &[u8] = match &*buffer {
+            Buffer::Writable(vector) => vector,
+            Buffer::Frozen(bytes) => bytes,
+        };
+        output.copy_from_slice(&bytes[offset as usize..][..output.len()]);
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        match &mut *self.0.write() {
+            Buffer::Writable(vector) => vector[offset as usize..][..data.len()].copy_from_slice(data),
+            Buffer::Frozen(_) => return Err(ErrorKind::Unsupported.into()),
+        }
+        Ok(())
+    }
+
+    fn may_block(&self) -> bool {
+        false
+    }
+}
+
+/// Runs `job` on one of tokio's blocking threads.
+pub(crate) async fn run_blocking<T: Send + 'static, E: From<io::Error> + Send + 'static>(
+    job: impl FnOnce() -> Result<T, E> + Send + 'static,
+) -> Result<T, E> {
+    tokio::task::spawn_blocking(job).await.map_err(io::Error::from)?
+}
+
+/// Like [`run_blocking`], but cancels the job's token when this future is dropped.
+pub(crate) async fn run_cancellable<T: Send + 'static, E: From<io::Error> + Send + 'static>(
+    job: impl FnOnce(&CancellationToken) -> Result<T, E> + Send + 'static,
+) -> Result<T, E> {
+    let cancellation = CancellationToken::new();
+    let _guard = cancellation.clone().drop_guard();
+    run_blocking(move || job(&cancellation)).await
+}

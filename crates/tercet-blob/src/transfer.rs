@@ -1,0 +1,154 @@
+//! The stream of one read, at its sender and at its receiver.
+
+use std::collections::VecDeque;
+use std::io::{self, Read};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tercet::ByteStream;
+use tokio::time::Instant;
+
+use crate::content::Content;
+use crate::piece_set::PieceSet;
+use crate::traffic::Traffic;
+use crate::{BlobError, Misbehavior};
+
+/// Under an upload limit, a stream's bytes leave in slices of this duration, so that its receiver sees steady progress.
+const SLICE_DURATION: Duration = Duration::from_millis(10);
+/// Shorter chunks are copied, because each can pin a whole receive buffer.
+const MIN_RETAINED_CHUNK_BYTES: usize = 8 << 10;
+
+/// Encodes the reads of one copy.
+pub(crate) struct Sender {
+    /// `None` once the copy is no longer served. A stream holds it only while it encodes a segment.
+    content: Mutex<Option<Arc<Content>>>,
+    traffic: Arc<Traffic>,
+    max_rate: Option<u64>,
+    misbehavior: Option<Misbehavior>,
+}
+
+impl Sender {
+    pub fn new(
+        content: Arc<Content>,
+        traffic: Arc<Traffic>,
+        max_rate: Option<u64>,
+        misbehavior: Option<Misbehavior>,
+    ) -> Self {
+        Self { content: Mutex::new(Some(content)), traffic, max_rate, misbehavior }
+    }
+
+    pub fn content(&self) -> io::Result<Arc<Content>> {
+        self.content.lock().clone().ok_or_else(|| io::Error::other("this copy of the blob is no longer served"))
+    }
+
+    pub fn close(&self) {
+        self.content.lock().take();
+    }
+
+    pub fn create_stream(self: Arc<Self>, pieces: &PieceSet) -> io::Result<ByteStream> {
+        if !pieces.is_subset(&self.content()?.pieces()) {
+            return Err(io::Error::other("the source does not have all of the requested pieces"));
+        }
+        if self.misbehavior == Some(Misbehavior::ServeNothing) {
+            return Ok(ByteStream::from_stream(stream::pending()));
+        }
+        let segments = stream::iter(self.content()?.layout().list_segments(pieces));
+        let (max_rate, traffic) = (self.max_rate, self.traffic.clone());
+        let chunks = segments.then(move |segment| self.clone().encode_segment(segment));
+        let Some(rate) = max_rate else { return Ok(ByteStream::from_stream(chunks)) };
+
+        let slice_bytes = ((rate as f64 * SLICE_DURATION.as_secs_f64()) as usize).max(1);
+        let split_chunk = move |chunk: Bytes| {
+            let starts = (0..chunk.len()).step_by(slice_bytes);
+            stream::iter(starts.map(move |start| Ok(chunk.slice(start..chunk.len().min(start + slice_bytes)))))
+        };
+        Ok(ByteStream::from_stream(chunks.map_ok(split_chunk).try_flatten().and_then(move |slice| {
+            let traffic = traffic.clone();
+            async move {
+                traffic.pace_upload(slice.len(), rate).await;
+                Ok(slice)
+            }
+        })))
+    }
+
+    async fn encode_segment(self: Arc<Self>, segment: Range<u64>) -> io::Result<Bytes> {
+        let byte_count = segment.end - segment.start;
+        let mut encoded = self.content()?.run_job(move |content| content.encode_segment(&segment)).await?;
+        if let (Some(Misbehavior::CorruptRanges), Some(last_byte)) = (self.misbehavior, encoded.last_mut()) {
+            *last_byte ^= 1;
+        }
+        self.traffic.statistics.lock().sent_bytes += byte_count;
+        Ok(encoded.into())
+    }
+}
+
+/// Verifies and stores the stream of one read.
+pub(crate) struct Receiver {
+    pub content: Arc<Content>,
+    pub traffic: Arc<Traffic>,
+    /// `None` for the blob's host.
+    pub shared_depth: Option<u8>,
+    /// Since when the receiver has been waiting for its sender. `None` while it is busy itself.
+    pub waiting_since: Arc<Mutex<Option<Instant>>>,
+}
+
+impl Receiver {
+    /// Adds each piece to the content as soon as it is whole. Bytes beyond the last segment are never read.
+    pub async fn receive_pieces(&self, mut stream: ByteStream, pieces: &PieceSet) -> Result<(), BlobError> {
+        let layout = self.content.layout();
+        let mut unread = Bytes::new();
+        for segment in layout.list_segments(pieces) {
+            let encoded = self.read_exact(&mut stream, &mut unread, layout.compute_encoded_length(&segment)).await?;
+            self.traffic.record_receipt(segment.end - segment.start, self.shared_depth);
+            *self.waiting_since.lock() = None;
+            self.content.write_segment(segment.clone(), encoded).await?;
+            self.content.add_pieces(layout.find_completed_pieces(&segment));
+        }
+        Ok(())
+    }
+
+    async fn read_exact(
+        &self,
+        stream: &mut ByteStream,
+        unread: &mut Bytes,
+        length: usize,
+    ) -> Result<Chunks, BlobError> {
+        let (mut chunks, mut short_chunks, mut remaining) = (VecDeque::new(), BytesMut::new(), length);
+        while remaining > 0 {
+            if unread.is_empty() {
+                *self.waiting_since.lock() = Some(Instant::now());
+                let chunk = stream.chunk().await.map_err(BlobError::Stream)?;
+                *unread = chunk.ok_or_else(|| BlobError::InvalidData("a stream ended before its last piece".into()))?;
+            }
+            let chunk = unread.split_to(remaining.min(unread.len()));
+            remaining -= chunk.len();
+            if chunk.len() < MIN_RETAINED_CHUNK_BYTES {
+                short_chunks.extend_from_slice(&chunk);
+            } else {
+                chunks.extend([short_chunks.split().freeze(), chunk]);
+            }
+        }
+        chunks.push_back(short_chunks.freeze());
+        chunks.retain(|chunk| !chunk.is_empty());
+        Ok(Chunks(chunks))
+    }
+}
+
+/// The received bytes of one segment.
+struct Chunks(VecDeque<Bytes>);
+
+impl Read for Chunks {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(chunk) = self.0.front_mut() else { return Ok(0) };
+        let length = chunk.len().min(buffer.len());
+        chunk.copy_to_slice(&mut buffer[..length]);
+        if chunk.is_empty() {
+            self.0.pop_front();
+        }
+        Ok(length)
+    }
+}
