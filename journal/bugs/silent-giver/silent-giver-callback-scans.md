@@ -12,11 +12,11 @@ one. Nothing ended the streams of detached calls.
 
 **Fix.** A promise inherits the mark, and the scan also visits those of unsent calls. Each call records that it was visited.
 
-**Open.** A handler that writes to the stream of a detached call is cancelled after 5 s. If it ignores that, the gift waits until the giver returns or its session ends.
+**Later.** A handler that wrote to the stream of a detached call still held up the gift. [One rule](../../decisions/handoffs/silent-giver-rule.md) has replaced the tracking of callbacks.
 
 **Failed attempts.** Failing the streams of the detached calls that were made since the cancelled handler's start. The node cannot tell which task has made
 a call, so that destroyed other clients' uploads in silence, as a model that reviewed the fix found. Failing only those whose `ByteWriter` was blocked
 ended the wait after 6 s and lost nothing in silence, but could still fail another task's upload.
 
 **Tests.** `end_the_calls_beside_detached_ones_on_the_callbacks_of_a_silent_giver_at_once`, `end_a_call_on_the_promise_of_an_unsent_call_to_a_silent_giver` and
-`keep_the_detached_upload_of_another_task_to_a_silent_giver`. `fail_only_the_detached_uploads_to_a_silent_giver_whose_handler_is_cancelled` is expected to fail.
+`keep_the_detached_upload_of_another_task_to_a_silent_giver`.

@@ -131,7 +131,7 @@ define_error! {
             "the port of {0} is closed: its process has stopped, or a firewall rejects packets; the call may still run"
         )]
         7 => PortClosed(Box<crate::PeerDescription>),
-        /// A gift waited for a call of a silent giver. This is that call, or one on a callback of that giver.
+        /// A gift waited for a call of a silent giver. This is that call, or one from the host to that giver.
         #[error("the call held up a gift whose giver was silent for {silence:?}; it may still run")]
         8 => SilentGiver {
             /// Half of the host's `handoff_timeout`.

@@ -155,8 +155,8 @@ impl StreamTable {
         Poll::Pending
     }
 
-    pub(super) fn is_waiting(&self, id: StreamId) -> bool {
-        self.handles[id].application == Application::Waiting
+    pub fn is_waiting(&self, id: StreamId) -> bool {
+        self.handles.get(id).is_some_and(|handle| handle.application == Application::Waiting)
     }
 
     /// Returns whether the application was waiting.

@@ -8,7 +8,7 @@ use crate::rpc::frame::{MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
 use crate::rpc::holder::State;
 use crate::rpc::ids::Refusal;
 use crate::rpc::message::{check_message, compute_charge};
-use crate::rpc::partition::Partition;
+use crate::rpc::partition::{Partition, Task};
 use crate::rpc::session::find_interruption;
 use crate::*;
 
@@ -34,6 +34,10 @@ impl<'a> ReferenceHandle<'a> {
         })?;
         let ids = self.partition.tables.insert_call(self.id, call, charge);
         let peer = self.partition.tables.references[self.id].peer;
+        let Partition { sessions, tables, .. } = self.partition;
+        if sessions.get(peer).is_some_and(|session| tables.now < session.peer.interrupted_until) {
+            tables.outbox.push(Task::InterruptCall(peer, ids.0));
+        }
         if let byte_count @ MAX_UNCHARGED_BYTES.. = self.partition.tables.budgets.usage(peer).unsent_bytes {
             self.partition.update_context(peer, |context| context.peer.account.set(OutgoingCalls, byte_count));
         }
@@ -41,10 +45,10 @@ impl<'a> ReferenceHandle<'a> {
     }
 
     /// Ready once a call of up to half of `max_buffered_bytes_per_peer` is within that limit, and the node has memory.
-    /// It is also ready for the callback of a silent caller whose gift waits for the handler.
+    /// It is also ready for a silent host whose gift waits for a handler of this node.
     pub fn poll_capacity(&mut self) -> Poll<()> {
-        let (id, peer) = (self.id, self.partition.tables.references[self.id].peer);
-        if self.partition.with_session(peer, |session| find_interruption(&session.context, id)).flatten().is_some() {
+        let peer = self.partition.tables.references[self.id].peer;
+        if self.partition.with_session(peer, |session| find_interruption(&session.context)).flatten().is_some() {
             return Poll::Ready(());
         }
         let has_memory = self.check_memory(peer, 0).is_ok();

@@ -6,7 +6,7 @@ use super::budget::Usage;
 use super::{FencedGift, WormholeEnd};
 use crate::io::SessionKey;
 use crate::rpc::frame::{CallFlags, CallUpdate};
-use crate::rpc::ids::{Position, Route, Waiver};
+use crate::rpc::ids::{Position, Waiver};
 use crate::rpc::partition::{Outbox, Task};
 use crate::time::Timer;
 use crate::{MethodName, ReferenceId, StreamId, Time};
@@ -19,8 +19,6 @@ pub(in crate::rpc) struct Call {
     /// The session whose budget has the charge.
     pub peer: SessionKey,
     pub charge: usize,
-    /// That of its reference, which its result inherits.
-    pub callback_of: Option<Route>,
     pub(super) delivery: Delivery,
     /// How often it has let the earlier calls on its gifts go first, so that the wormhole can carry them.
     pub(super) yield_count: u8,
@@ -47,8 +45,6 @@ pub(in crate::rpc) struct Call {
     pub(super) has_late_timeout: bool,
     /// Its deadline has passed while it was unsent. The host still runs it if it is detached, or a gift waits for it.
     pub(super) is_expired: bool,
-    /// `expire_new_calls` has visited it.
-    pub(super) is_interrupted: bool,
     /// Its outcome was reported, but it must still run, so a drain waits for it.
     pub delays_drain: bool,
     pub progress_at: Time,

@@ -31,8 +31,6 @@ pub(in crate::rpc) struct Reference {
     pub peer: SessionKey,
     /// The session that delivered its certificate.
     pub giver: Option<SessionKey>,
-    /// The export of this node in whose call it arrived, also if it is the result of a call on such a reference.
-    pub callback_of: Option<Route>,
     pub object: Option<ObjectId>,
     pub interface: Option<Box<str>>,
     pub deferred_gifts: LazyBox<Vec<DeferredGift>>,
@@ -48,8 +46,6 @@ pub(in crate::rpc) struct Reference {
     pub must_accept: bool,
     /// Its gifts wait for a reading of the host's clock.
     pub awaits_host_clock: bool,
-    /// Until this time, its calls end at once if its host is silent, because a gift waits for their handler.
-    pub interrupted_until: Time,
     pub(super) capacity_wait: Option<CapacityWait>,
     pub(super) timer: Timer,
 }

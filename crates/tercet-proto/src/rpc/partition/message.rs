@@ -34,6 +34,8 @@ pub(in crate::rpc) enum Task {
     },
     /// The deadline of an unsent call has come, unless the transfers before it have made progress.
     CheckQueuedTransfer(CallId),
+    /// The call was made while its session was interrupted.
+    InterruptCall(SessionKey, CallId),
     UpdateCall(ReferenceId, Position, CallUpdate),
     FailStream(StreamId, Box<StreamError>),
     CloseStream(StreamId),

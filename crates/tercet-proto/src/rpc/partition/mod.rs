@@ -22,7 +22,9 @@ use super::frame::{CallUpdate, ExportFrame};
 use super::holder::{Evidence, State};
 use super::ids::CallName;
 use super::node::{NodeState, Rights};
-use super::session::{ActiveSession, Context, Exports, Peer, Session, StreamOwner, imports, interrupt_new_calls};
+use super::session::{
+    ActiveSession, Context, Exports, Peer, Session, StreamOwner, imports, interrupt_call, interrupt_stream,
+};
 use crate::handshake::SessionInfo;
 use crate::io::SessionKey;
 use crate::link::{LinkHandle, Transport};
@@ -134,7 +136,12 @@ impl Partition {
     ) -> T {
         let key = self.tables.streams.find_session(id).inspect(|&key| self.tables.outbox.schedule_session(key));
         let key = key.unwrap_or(SessionKey::LOOPBACK);
-        self.with_session(key, |session| session.context.with_streams(change)).expect("a session outlives its streams")
+        let output = self.with_session(key, |session| {
+            let output = session.context.with_streams(change);
+            interrupt_stream(&mut session.context, id);
+            output
+        });
+        output.expect("a session outlives its streams")
     }
 
     pub fn fail_stream(&mut self, id: StreamId, error: StreamError) {
@@ -190,6 +197,7 @@ impl Partition {
                     }
                 });
             }
+            Task::InterruptCall(key, id) => _ = self.update_context(key, |context| interrupt_call(context, id)),
             Task::CheckQueuedTransfer(id) => {
                 let Some(channels) = self.tables.list_earlier_channels(id) else { return };
                 let find_start = |(id, is_payload)| {
@@ -218,9 +226,6 @@ impl Partition {
             return;
         }
         self.tables.refuse_calls_behind_break(id);
-        if self.tables.now < self.tables.references[id].interrupted_until {
-            self.update_context(self.tables.references[id].peer, |context| interrupt_new_calls(context, id));
-        }
         let reference = &self.tables.references[id];
         // No timer runs after the node has closed, so nothing may be left to one.
         let is_closed = self.tables.phase == Phase::Closed;

@@ -8,7 +8,7 @@ use super::imports::{receive_references, refuse_message};
 use super::{Context, Exports, Usage};
 use crate::memory::Category;
 use crate::rpc::frame::{CallFlags, CallFrame, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
-use crate::rpc::ids::{CallName, Position, Route, Waiver};
+use crate::rpc::ids::{CallName, Position, Waiver};
 use crate::rpc::message::{Payload, compute_charge, count_descriptor_bytes, fits_credit};
 use crate::rpc::partition::Phase;
 use crate::stream::ChannelKind;
@@ -98,8 +98,7 @@ fn check_call(context: &mut Context, export: &Export, usage: Usage, frame: &Call
 fn open_call(context: &mut Context, position: Position, charge: usize, frame: &mut CallFrame) -> QueuedCall {
     let CallFrame { reference, method, flags, timeout, made_at, promise, metadata, ref mut message } = *frame;
     let terms = create_stream_terms(reference, true, timeout);
-    let references =
-        receive_references(context, message, Some(Route { session: context.link.key(), number: reference }));
+    let references = receive_references(context, message);
     let mut streams = Vec::new();
     for _ in 0..message.stream_count {
         streams.push(context.open_channel(ChannelKind::RecvStream, terms, StreamOwner::Export(reference)));

@@ -25,7 +25,7 @@ use self::exports::Usage;
 pub(super) use self::exports::{Exports, Redemption};
 use self::imports::Imports;
 pub(super) use self::peer::{Peer, SessionState};
-pub(super) use self::silent_giver::{find_interruption, interrupt_new_calls};
+pub(super) use self::silent_giver::{find_interruption, interrupt_call, interrupt_stream};
 use super::partition::Tables;
 use crate::SessionId;
 use crate::io::SessionKey;

@@ -52,6 +52,8 @@ pub(in crate::rpc) struct Peer {
     pub(super) first_message_bound: Option<Time>,
     /// Until when the peer backs off, because this node has refused one of its calls as overloaded.
     pub backoff_end: Time,
+    /// Until when the waits for the peer end at once if it is silent, because a gift waits for one of its handlers.
+    pub interrupted_until: Time,
     /// These three are only reported in [`PeerStatistics`](crate::PeerStatistics).
     pub name: LazyBox<String>,
     pub outgoing_latency: MeanLatency,
@@ -76,6 +78,7 @@ impl Peer {
             is_issuer: false,
             first_message_bound: None,
             backoff_end: Time::ZERO,
+            interrupted_until: Time::ZERO,
             name: LazyBox::default(),
             outgoing_latency: MeanLatency::default(),
             incoming_latency: MeanLatency::default(),

@@ -36,7 +36,6 @@ pub(in crate::rpc) struct Throttle {
     suspended: LazyBox<VecDeque<CallName>>,
     /// Present from when gifts wait in a session without room, until none waits.
     delay: Option<Box<GiftDelay>>,
-    callback_scan_at: Time,
 }
 
 struct GiftDelay {
@@ -129,7 +128,7 @@ impl Throttle {
             self.delay.get_or_insert_with(|| Box::new(GiftDelay { since, forced: Vec::new() }));
         }
         self.expedite_gifts(context, table);
-        deadline.min(interrupt_handlers(context, table, &mut self.callback_scan_at))
+        deadline.min(interrupt_handlers(context, table))
     }
 
     /// Prefers a call that a gift waits for.

@@ -459,36 +459,35 @@ fn end_the_calls_beside_detached_ones_on_the_callbacks_of_a_silent_giver_at_once
     }
 }
 
-/// A known bug (`journal/bugs/silent-giver/silent-giver-callback-scans.md`).
 #[test]
-#[should_panic(expected = "the handler still waits to write")]
-fn fail_only_the_detached_uploads_to_a_silent_giver_whose_handler_is_cancelled() {
-    let mut network = Network::new(&Config::default());
-    let reference = network.obtain_reference(CALLER, HOST);
-    for _ in 0..2 {
-        let callback = network.endpoints[CALLER].create_object(Default::default()).1;
-        network.start_call(reference, create_gift_call(callback.into()));
+fn fail_the_detached_uploads_to_a_silent_giver_for_which_its_handlers_wait() {
+    // The larger payload leaves no credit, so the upload's call stays unsent.
+    for (earlier_bytes, handler_count) in [(0, 60), (9 << 20, 1)] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        for _ in 0..handler_count {
+            let callback = network.endpoints[CALLER].create_object(Default::default()).1;
+            network.start_call(reference, create_gift_call(callback.into()));
+        }
+        give_and_fall_silent(&mut network, reference);
+        let start = network.now;
+        for _ in 0..handler_count {
+            network.run_until(|network| !network.requests[HOST].is_empty());
+            let (request, host) = (network.requests[HOST].pop_front().unwrap(), &mut network.endpoints[HOST]);
+            let upload = create_stream_call(host);
+            let stream = upload.message.streams[0];
+            for call in [create_call(vec![0; earlier_bytes]), upload] {
+                let (id, _) = host.reference(request.message.references[0]).start_call(call).unwrap();
+                host.call(id).detach();
+            }
+            let mut chunk = bytes::Bytes::from(vec![0; 1 << 20]);
+            network.run_until(|network| {
+                matches!(network.endpoints[HOST].stream(stream).write(&mut chunk), Poll::Ready(Err(_)))
+            });
+            network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+        }
+        assert!(network.now - start < 6 * SECOND, "earlier_bytes={earlier_bytes}: {:?}", network.now - start);
     }
-    give_and_fall_silent(&mut network, reference);
-    let start_upload = |network: &mut Network| {
-        let (request, host) = (network.take_request(HOST).unwrap(), &mut network.endpoints[HOST]);
-        let call = create_stream_call(host);
-        let stream = call.message.streams[0];
-        let (id, _) = host.reference(request.message.references[0]).start_call(call).unwrap();
-        host.call(id).detach();
-        (request, stream)
-    };
-    let has_failed = |network: &mut Network, stream| {
-        matches!(network.endpoints[HOST].stream(stream).poll_capacity(), Poll::Ready(Err(_)))
-    };
-    let (first_request, first_stream) = start_upload(&mut network);
-    network.run_for(SECOND);
-    network.endpoints[HOST].request(first_request.id).finish(Ok(OutgoingMessage::default()));
-    let (request, stream) = start_upload(&mut network);
-    network.run_for(6 * SECOND);
-    assert!(is_cancelled(&network, &request));
-    assert!(!has_failed(&mut network, first_stream));
-    assert!(has_failed(&mut network, stream), "the handler still waits to write");
 }
 
 #[test]

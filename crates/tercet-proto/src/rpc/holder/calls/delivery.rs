@@ -128,26 +128,16 @@ impl Tables {
         self.references[reference].calls.mark_all_unsent();
     }
 
-    /// Ends the awaited calls of the callback `id`, because its peer has been silent for `timeout`.
-    pub fn expire_calls(&mut self, id: ReferenceId, timeout: Duration) {
-        let list = &self.references[id].calls;
-        for id in list.sent().chain(list.unsent()).filter(|&id| !self.calls[id].is_detached()).collect::<Vec<_>>() {
-            self.abandon_call(id, UnknownReason::SilentGiver { silence: timeout }, &StreamError::Timeout { timeout });
+    /// Ends the application's wait for call `id` or its unsent streams, because its peer has been silent for `timeout`.
+    pub fn interrupt_call(&mut self, id: CallId, timeout: Duration) {
+        let Some(call) = self.calls.entries.get(id) else { return };
+        let error = StreamError::Timeout { timeout };
+        if !call.is_detached() {
+            return self.abandon_call(id, UnknownReason::SilentGiver { silence: timeout }, &error);
         }
-    }
-
-    /// Like [`Self::expire_calls`], for only the calls that were made since it last ran.
-    pub fn expire_new_calls(&mut self, id: ReferenceId, timeout: Duration) {
-        let list = &self.references[id].calls;
-        let is_new = |&id: &CallId| !self.calls[id].is_interrupted;
-        for id in list.sent().chain(list.unsent()).rev().take_while(is_new).collect::<Vec<_>>() {
-            self.calls.entries[id].is_interrupted = true;
-            if !self.calls[id].is_detached() {
-                self.abandon_call(
-                    id,
-                    UnknownReason::SilentGiver { silence: timeout },
-                    &StreamError::Timeout { timeout },
-                );
+        for &stream in call.content.iter().flat_map(|content| &content.streams) {
+            if self.streams.is_waiting(stream) {
+                self.outbox.fail_stream(stream, error.clone());
             }
         }
     }
@@ -165,7 +155,7 @@ impl Tables {
     /// payload that only a transfer scheduler has moved to a channel changes no timeout.
     pub fn add_channel(&mut self, id: CallId, stream: StreamId, payload_bytes: Option<usize>) {
         let call = &mut self.calls.entries[id];
-        let channel = Channel { stream, is_payload: payload_bytes.is_some(), callback_of: call.callback_of };
+        let channel = Channel { stream, is_payload: payload_bytes.is_some() };
         self.calls.channels.insert((id, stream.data().as_ffi()), channel);
         call.has_channels |= payload_bytes.is_none_or(|byte_count| byte_count > MAX_INLINE_BYTES);
         if call.has_late_timeout {

@@ -7,18 +7,18 @@ mod handle;
 use std::collections::BTreeMap;
 
 use derive_more::Index;
-use slotmap::{Key, SlotMap};
+use slotmap::SlotMap;
 
 pub(in crate::rpc) use self::deadlines::compute_retention;
 pub use self::handle::CallHandle;
 use super::budget::Usage;
 use super::call::{Call, Content, Delivery, Evidence, Outcome};
 use super::call_list::SpareLists;
-use super::{HolderTimer, Reference, State};
+use super::{HolderTimer, State};
 use crate::io::SessionKey;
 use crate::rpc::compare_counts;
 use crate::rpc::frame::CallFlags;
-use crate::rpc::ids::{Position, Route};
+use crate::rpc::ids::Position;
 use crate::rpc::message::MAX_INLINE_BYTES;
 use crate::rpc::partition::{Tables, Task};
 use crate::*;
@@ -42,7 +42,6 @@ pub(in crate::rpc) struct Calls {
 struct Channel {
     stream: StreamId,
     is_payload: bool,
-    callback_of: Option<Route>,
 }
 
 /// An error that was reported to the driver, and that the program has not read.
@@ -74,11 +73,6 @@ impl Calls {
 
     pub fn is_unanswered(&self, id: CallId) -> bool {
         self.entries.get(id).is_some_and(|call| matches!(call.delivery, Delivery::Sent { .. }))
-    }
-
-    /// Returns the `callback_of` of the call that `stream` belongs to.
-    pub fn find_callback_owner(&self, id: CallId, stream: StreamId) -> Option<Route> {
-        self.channels.get(&(id, stream.data().as_ffi()))?.callback_of
     }
 
     /// Allows the reuse of an ID whose [`Event::CallEnded`] the driver has taken.
@@ -124,7 +118,7 @@ impl Tables {
         // Fences are taken first, so that they exclude the call that carries them.
         let gifts = message.references.into_iter().map(|gift| self.fence_gift(gift)).collect();
         self.activate_reference(reference);
-        let Reference { peer, callback_of, interrupted_until, .. } = self.references[reference];
+        let peer = self.references[reference].peer;
         let promise = returns_reference.then(|| self.create_reference(peer, State::Promised));
         let list = &self.references[reference].calls;
         let id = self.calls.entries.insert(Call {
@@ -132,7 +126,6 @@ impl Tables {
             position: list.next_position,
             peer,
             charge,
-            callback_of,
             has_streams: !message.streams.is_empty(),
             has_channels: !message.streams.is_empty() || message.payload.len() > MAX_INLINE_BYTES,
             content: Some(Content { method, metadata, payload: message.payload, streams: message.streams, gifts }),
@@ -142,9 +135,6 @@ impl Tables {
             progress_at: self.now,
             ..Call::default()
         });
-        if let Some(promise) = promise.map(|promise| &mut self.references[promise]) {
-            (promise.callback_of, promise.interrupted_until) = (callback_of, interrupted_until);
-        }
         self.references[reference].calls.push(&mut self.calls.spare_lists, id, charge);
         self.budgets.update(peer, |usage| *usage += Usage { total_bytes: charge, unsent_bytes: charge });
         self.calls.pending_count += 1;

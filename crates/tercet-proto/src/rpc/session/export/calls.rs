@@ -225,20 +225,15 @@ impl Export {
         Ok(())
     }
 
-    /// Fails the streams of the blocking call, if it has waited for `timeout` for a caller that is silent. A handler may
-    /// need nothing from that caller, so it is cancelled only once it has run for as long. Returns those two times.
-    pub fn interrupt_blocking_call(&mut self, context: &mut Context, timeout: Duration) -> Option<[Time; 2]> {
+    /// Cancels the blocking call of a silent caller once its handler has run for `timeout`, since it may need nothing from
+    /// that caller. Returns when the call has waited for `timeout`, and when it is cancelled.
+    pub fn cancel_blocking_call(&mut self, context: &mut Context, timeout: Duration) -> Option<[Time; 2]> {
         let call = self.queue.blocking_call()?;
         // The call may have come through a wormhole, long after the caller's last packet.
         let (position, deadline) = (call.position, call.arrived_at + timeout);
         let cancel_at = deadline.max(self.busy_since + timeout);
-        if deadline <= context.now() {
-            for &stream in call.attachments.iter().flat_map(|attachments| &attachments.streams) {
-                context.fail_stream(stream, StreamError::Timeout { timeout });
-            }
-            if cancel_at <= context.now() && !call.flags.contains(CallFlags::CANCELLED) {
-                self.cancel_overdue_call(context, position, timeout, true);
-            }
+        if cancel_at <= context.now() && !call.flags.contains(CallFlags::CANCELLED) {
+            self.cancel_overdue_call(context, position, timeout, true);
         }
         Some([deadline, cancel_at])
     }

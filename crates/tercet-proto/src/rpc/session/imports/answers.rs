@@ -186,7 +186,7 @@ fn handle_reply(context: &mut Context, call: CallName, resolves_promise: bool, m
             resolve_promise(context, promise, message.references.remove(0));
             result.references.push(promise);
         }
-        result.references.extend(receive_references(context, &mut message, context.tables.calls[id].callback_of));
+        result.references.extend(receive_references(context, &mut message));
     }
     let terms = create_stream_terms(call.reference, false, context.tables.calls[id].timeout);
     for _ in 0..message.stream_count {

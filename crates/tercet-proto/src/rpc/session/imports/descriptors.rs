@@ -3,21 +3,16 @@
 use super::{Context, clear_target, insert_import};
 use crate::rpc::frame::ExportFrame;
 use crate::rpc::holder::{Evidence, Speculation, State};
-use crate::rpc::ids::{PlaceholderNumber, Route};
+use crate::rpc::ids::PlaceholderNumber;
 use crate::rpc::message::{Descriptor, Message};
 use crate::rpc::partition::{ImportMessage, Task};
 use crate::{ReferenceError, ReferenceId, SessionError, StreamError, Time};
 
 /// Starts the handoffs of a message's references.
 #[inline]
-pub(in crate::rpc) fn receive_references(
-    context: &mut Context,
-    message: &mut Message,
-    callback_of: Option<Route>,
-) -> Vec<ReferenceId> {
+pub(in crate::rpc) fn receive_references(context: &mut Context, message: &mut Message) -> Vec<ReferenceId> {
     let receive_reference = |descriptor| {
         let id = context.tables.create_reference(context.link.key(), State::Promised);
-        context.tables.references[id].callback_of = callback_of;
         apply_descriptor(context, id, descriptor);
         id
     };
