@@ -13,6 +13,7 @@ const DRIFT_DIVISOR: u32 = 8;
 const MAX_CLOCK_ERROR: Duration = Duration::from_millis(250);
 
 /// Packed, since padding would enlarge every link.
+#[derive(Clone, Copy)]
 #[repr(Rust, packed)]
 pub(super) struct PeerClock {
     pub latest_sample: Time,
@@ -86,6 +87,17 @@ impl LinkHandle<'_> {
         if let Some((link, _)) = self.get_mut() {
             link.clock.is_verified |= max_error <= MAX_CLOCK_ERROR;
         }
+    }
+
+    /// Returns the latest time at which the peer's clock can have read `peer_time`. The packet that is being handled has
+    /// reached this machine at `arrival_time`, which says nothing about the clock sample of another packet.
+    #[inline]
+    pub fn convert_peer_time(&self, peer_time: Time, arrival_time: Time) -> Time {
+        let Some(PeerClock { latest_sample, sampled_at, .. }) = self.get().map(|link| link.clock) else {
+            return peer_time.min(self.now());
+        };
+        let sampled_at = if self.transport.sampled_link == Some(self.key) { arrival_time } else { sampled_at };
+        if peer_time <= latest_sample { sampled_at.saturating_sub(latest_sample - peer_time) } else { self.now() }
     }
 
     /// Like [`Self::estimate_peer_time`], but only a round trip lowers it.

@@ -107,6 +107,7 @@ impl LinkHandle<'_> {
         self.transport.keys_by_id.insert(agreement.id, self.key);
         self.transport.keys_by_reset_token.insert(agreement.remote.reset_token, self.key);
         self.link.features = agreement.remote.features & self.config().get_features();
+        self.transport.sampled_link = Some(self.key);
         let link = Link::new(self.transport, self.key, agreement, sender);
         self.link.state = State::Established(Box::new(link));
         self.schedule();

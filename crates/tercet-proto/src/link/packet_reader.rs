@@ -90,6 +90,7 @@ impl Link {
         self.liveness.record_arrival(now);
         self.liveness.align_renewals(transport, timestamp.sent_at);
         self.clock.add_sample(now, timestamp.sent_at);
+        transport.sampled_link = Some(self.key);
         if let Some(echo) = timestamp.echo {
             self.clock.limit_estimate(now - echo);
             // An earlier echo measures this node's stall, and a socket buffer can hold many of them.

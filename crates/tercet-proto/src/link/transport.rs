@@ -68,6 +68,8 @@ pub(crate) struct Transport {
     pub now: Time,
     /// When the latest stall of this node ended.
     pub resumed_at: Time,
+    /// The link whose latest sample of its peer's clock has come from the packet that is being handled.
+    pub sampled_link: Option<SessionKey>,
     pub config: Arc<Config>,
     pub counters: Counters,
     pub pool: Pool,
@@ -110,6 +112,7 @@ impl Transport {
         Self {
             now,
             resumed_at: Time::ZERO,
+            sampled_link: None,
             pool: Pool::new(config.clone()),
             responder: Responder::new(&config),
             handshakes,

@@ -25,6 +25,7 @@ impl Endpoint {
         // A queued wormhole can carry a call that was made after `time`.
         self.0.run_tasks();
         self.0.tables.arrival_time = time.min(self.0.tables.now);
+        self.0.transport.sampled_link = None;
         self.0.transport.counters.bytes_received += packet.len() as u64;
         let source = Source { local_ip, ..Source::datagram(canonicalize(source)) };
         if self.0.transport.config.paths == Paths::Auto && self.0.handle_packet(source, packet).is_ok() {

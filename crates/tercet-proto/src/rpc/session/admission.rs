@@ -113,8 +113,8 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
         }
     };
     let attachments = (!streams.is_empty()).then(|| Box::new(Attachments { streams: streams.clone() }));
-    let arrived_at = if context.is_loopback() { context.now() } else { context.tables.arrival_time };
-    let elapsed = context.link.latest_peer_time() - made_at;
+    let arrival_time = if context.is_loopback() { context.now() } else { context.tables.arrival_time };
+    let local_made_at = context.link.convert_peer_time(made_at, arrival_time);
     let is_overdue = made_at + timeout <= context.link.estimate_max_peer_time();
     QueuedCall {
         call: IncomingCall {
@@ -123,8 +123,8 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
             flags,
             waiver: Waiver::NONE,
             timeout,
-            made_at: arrived_at.saturating_sub(elapsed),
-            arrived_at,
+            made_at: local_made_at,
+            arrived_at: arrival_time.max(local_made_at),
             promise,
             resolves_promise: true,
             schedule: Schedule::Normal,

@@ -393,3 +393,28 @@ fn keep_the_lifetime_of_a_gift_after_a_pause_that_ends_before_the_givers_next_ti
     let (error, _) = measure_first_certificate(&mut network, reference);
     assert!(error < SECOND / 4, "the certificate is already {error:?} old");
 }
+
+#[test]
+fn keep_the_deadline_of_a_call_whose_datagrams_are_read_out_of_order() {
+    // The datagram that is read last has either the call, or the bytes that the call waits for.
+    for (call_index, expected_seconds) in [(0, 3), (1, 5)] {
+        let mut network = Network::new(&Config::default());
+        let references = [(); 2].map(|()| network.obtain_reference(CALLER, HOST));
+        let start = network.now;
+        let datagrams = [0, 1].map(|index| {
+            network.set_time(start + Duration::from_secs(2 * index));
+            let call = OutgoingCall { timeout: Some(Duration::from_secs(3)), ..create_call(vec![index as u8]) };
+            network.start_call(references[index as usize], call);
+            let mut datagram = Vec::new();
+            network.endpoints[CALLER].handle_timeout();
+            network.endpoints[CALLER].poll_datagram(&mut datagram, 1).unwrap();
+            (network.now, datagram)
+        });
+        for (arrival_time, mut datagram) in datagrams.into_iter().rev() {
+            network.endpoints[HOST].handle_datagram_at(create_address(CALLER), None, arrival_time, &mut datagram);
+        }
+        let mut requests = std::iter::from_fn(|| network.endpoints[HOST].poll_request());
+        let deadline = requests.find(|request| request.message.payload == [call_index]).and_then(|own| own.deadline);
+        assert_eq!(deadline, Some(start + Duration::from_secs(expected_seconds)), "call_index={call_index}");
+    }
+}
