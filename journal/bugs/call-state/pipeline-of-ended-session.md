@@ -8,7 +8,13 @@ shutdown counts the calls as interrupted.
 
 **Cause.** `create_offers` offers no reference to an ended session, so the promise is discarded.
 
-**Fix.** Not attempted; it was found too late to be tested. A fix must still keep the incomplete object of a cancelled
-handler from the recipients of the promise's gifts.
+**Fix.** The first reference of the result resolves the promise, in whichever partition it is held. The session's end would also have
+cancelled `open`, which may then return an incomplete object. So a call without streams on whose promise calls are queued is not cancelled
+until its deadline, and gets one of 100 s if it has none.
 
-**Tests.** `run_the_detached_pipeline_of_a_caller_whose_session_has_ended` is expected to fail.
+**Rejected.** Cancelling it, and resolving the promise for the caller's own calls but not for its gifts: the writes would run on the incomplete object.
+
+**Limit.** If the result is hosted by a third node, only the caller could send the writes there.
+
+**Tests.** `run_the_detached_pipeline_of_a_caller_whose_session_has_ended` and
+`cancel_the_handler_of_an_ended_session_at_once_unless_pipelined_calls_need_its_result`.

@@ -10,7 +10,7 @@
 - **Cost:** A suspect caller keeps up to one more result, as a healthy one does, unless the host is short of memory. A killed caller's
   session stays full too, as a model that tested the fix found. Its queued calls expire and wait for a `Decide`, and the session's end
   discards those behind them. A detached call behind 100 reads of 2 MB never ran, where it had run after 0.7 s.
-  `start_the_detached_call_of_a_killed_caller_behind_large_results` is expected to fail.
+  [A later fix](detached-call-behind-results.md) starts those calls in time.
 - **Test:** `rpc/tests/throttle.rs`: `keep_the_queued_calls_of_a_suspect_caller_until_it_has_read_its_results`.
 - **Open:** A host that is short of memory discards results below the share, and the same cycle follows. Stopping the calls there
   would keep their arguments in the memory that the host needs, and extend that cost to smaller results. That

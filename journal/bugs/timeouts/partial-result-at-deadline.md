@@ -8,7 +8,7 @@ over half of the calls returned `Ok`.
 **Cause.** The reply precedes the timers of both nodes. A host checks the deadline at the reply only for a call that
 returns a reference.
 
-**Fix.** Not attempted. That check could cover every call, but the bug was found too late to test a change to every
-reply. A handler that stops at `Context::cancelled` is not affected.
+**Fix.** The check covers every result: `Overdue` precedes a reply that is sent at or after the deadline. The host's deadline is never
+earlier than the caller's, so no result is lost that would have arrived in time.
 
-**Tests.** `report_no_result_of_a_handler_that_returns_at_its_deadline` is expected to fail.
+**Test.** `report_no_result_of_a_handler_that_returns_at_its_deadline`.

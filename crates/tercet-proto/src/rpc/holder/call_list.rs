@@ -139,6 +139,12 @@ impl CallList {
         self.entries.get(self.sent_count).map_or(self.next_position, |entry| entry.0).min(end)
     }
 
+    /// Whether the host cannot confirm a gift before it has an unsent call.
+    #[inline]
+    pub fn has_unsent_before_gift(&self) -> bool {
+        self.entries.get(self.sent_count).is_some_and(|entry| entry.0 < self.last_fence)
+    }
+
     /// Whether a call after the latest gift was never sent.
     pub fn has_gap(&self) -> bool {
         self.last_fence < self.gap_end

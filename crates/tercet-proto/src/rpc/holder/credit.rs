@@ -9,8 +9,8 @@ use crate::handshake::SessionInfo;
 use crate::lazy_box::LazyBox;
 use crate::rpc::message::fits_credit;
 
-/// The credit of an import that is not open, and half that of a session in its handshake. It is small, so that calls
-/// which wait for a fence cannot starve the calls of that fence.
+/// The credit of an import that is not open, unless a gift waits for its calls, and half that of a session in its
+/// handshake. It is small, so that calls which wait for a fence cannot starve the calls of that fence.
 const UNOPENED_CREDIT_BYTES: usize = 32 * KIB;
 /// An import is heavy if it uses more than one part in this many of its session's credit.
 const HEAVY_DIVISOR: usize = 1024;
@@ -51,9 +51,11 @@ impl SessionCredit {
         charge: usize,
     ) -> bool {
         let is_local = held.is_local();
+        // The calls of a confirmed reference's own fence have all arrived, so it cannot starve them.
+        let delays_gift = held.is_confirmed() && held.calls.has_unsent_before_gift();
         let (is_unopened, import) = (!matches!(held.state, State::Confirmed { is_open: true }), &mut held.import);
         let limit = info.map_or(2 * UNOPENED_CREDIT_BYTES, |info| info.limits.max_buffered_bytes_per_peer);
-        let has_own_credit = match is_unopened {
+        let has_own_credit = match is_unopened && !delays_gift {
             true => import.used_bytes + charge <= UNOPENED_CREDIT_BYTES,
             false => fits_credit(import.used_bytes, charge, limit / 4, limit),
         };

@@ -82,7 +82,7 @@ impl Tables {
         self.activate_reference(gift.reference);
         let list = &mut self.references[gift.reference].calls;
         let (next_position, has_gap, fence) = (list.next_position, list.has_gap(), list.create_fence());
-        if has_gap || fence.end > next_position {
+        if has_gap || fence.end > next_position || list.has_unsent_before_gift() {
             self.outbox.schedule_reference(gift.reference);
         }
         let gift = FencedGift { gift, fence, made_at: self.now };
@@ -116,6 +116,20 @@ impl Tables {
             self.outbox.schedule_reference(gift.reference);
         }
         self.release_reference(gift.reference);
+    }
+
+    /// Returns `gift` as a gift of the partition that holds its real reference.
+    pub fn lend_gift(&mut self, gift: FencedGift) -> ForeignGift {
+        match std::mem::take(&mut self.references[gift.gift.reference].state) {
+            State::Foreign(foreign) => {
+                self.release_gift(gift);
+                *foreign
+            }
+            state => {
+                self.references[gift.gift.reference].state = state;
+                ForeignGift::new(self.outbox.partition, gift)
+            }
+        }
     }
 
     /// Returns the route of a gift's reference, once that is confirmed.

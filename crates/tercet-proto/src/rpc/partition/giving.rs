@@ -15,11 +15,14 @@ use crate::{Certificate, ForeignGift, NodeId, ReferenceError, ReferenceId};
 /// More certificates exceed the initial window, and the recipient can redeem none before it has them all.
 const MAX_SLOW_START_GIFTS: usize = 32;
 
-/// Prepares the gifts of a message that is sent in session `key` now. Returns none if that session has ended.
+/// Prepares the gifts of a message that is sent in session `key` now.
 pub(in crate::rpc) fn create_offers(partition: &mut Partition, key: SessionKey, gifts: Vec<FencedGift>) -> Vec<Offer> {
     let Some(peer) = partition.sessions.get(key).map(|session| &session.peer).filter(|peer| !peer.is_ended()) else {
-        gifts.into_iter().for_each(|gift| partition.tables.release_gift(gift));
-        return Vec::new();
+        let mut gifts = gifts.into_iter();
+        // The first reference of a result can still resolve its promise, if this node hosts it.
+        let offer = gifts.next().map(|gift| Offer::Fork { gift: partition.tables.lend_gift(gift), object_number: 0 });
+        gifts.for_each(|gift| partition.tables.release_gift(gift));
+        return offer.into_iter().collect();
     };
     let recipient = Recipient { session: partition.tables.outbox.create_address(key), node_id: peer.node_id };
     if gifts.len() > MAX_SLOW_START_GIFTS {

@@ -305,10 +305,9 @@ impl CallQueue {
         Some(call)
     }
 
-    pub fn cancel_queued(&mut self) {
-        if !self.calls.queued.is_empty() {
-            self.calls.queued.iter_mut().for_each(|queued| queued.call.flags.set(CallFlags::CANCELLED, true));
-        }
+    /// Returns the running and then the queued calls, in order.
+    pub fn iter_calls(&self) -> impl Iterator<Item = &IncomingCall> {
+        self.calls.running.iter().chain(self.calls.queued.iter().map(|queued| &queued.call))
     }
 
     pub fn find_queued(&mut self, position: Position) -> Option<&mut QueuedCall> {

@@ -5,6 +5,9 @@
 //!
 //! Once the gift of another session has waited for [`MAX_GIFT_DELAY`], the calls before it have twice both limits, as that
 //! session has limits of its own. If no reply has been acknowledged for as long, they start whatever their results take.
+//!
+//! Only its caller can let a detached call pass one that has expired. So if that caller is silent, the calls start in time,
+//! and their results are discarded.
 
 use std::collections::VecDeque;
 use std::task::Poll;
@@ -14,7 +17,7 @@ use super::call_queue::Schedule;
 use super::silent_giver::interrupt_handlers;
 use super::{Context, Exports};
 use crate::config::KIB;
-use crate::lazy_box::LazyBox;
+use crate::lazy_box::{Empty, LazyBox};
 use crate::memory::RETRY_INTERVAL;
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::{Event, Limit, LimitError, MethodName, Time};
@@ -32,10 +35,24 @@ pub(in crate::rpc) struct Throttle {
     pub is_congested: bool,
     /// Since when calls have waited without any of them proceeding.
     pub stalled_since: Option<Time>,
-    large_methods: LazyBox<VecDeque<MethodName>>,
-    suspended: LazyBox<VecDeque<CallName>>,
+    /// The time of `Backlog::flush_at` has come, so results do not count.
+    pub is_flushing: bool,
+    backlog: LazyBox<Backlog>,
     /// Present from when gifts wait in a session without room, until none waits.
     delay: Option<Box<GiftDelay>>,
+}
+
+/// What only a session with large or many results needs.
+#[derive(Default)]
+struct Backlog {
+    large_methods: VecDeque<MethodName>,
+    suspended: VecDeque<CallName>,
+    /// While the session is congested and its peer suspect: when its calls must start for the sake of a detached one.
+    flush_at: Option<Time>,
+}
+
+impl Empty for Backlog {
+    const EMPTY: &'static Self = &Self { large_methods: VecDeque::new(), suspended: VecDeque::new(), flush_at: None };
 }
 
 struct GiftDelay {
@@ -53,7 +70,10 @@ impl Throttle {
     #[inline]
     pub fn update(&mut self, context: &Context, table: &Exports) -> bool {
         self.is_congested = check_reply_memory(context, 1).is_err();
-        let has_room = !self.is_congested
+        if self.is_congested || self.backlog.flush_at.is_some() {
+            self.update_flush(context, table);
+        }
+        let has_room = (!self.is_congested || self.is_flushing)
             && (context.config().max_concurrent_calls_per_peer > table.usage().running_count as usize
                 || context.is_loopback());
         self.stalled_since = if has_room { None } else { self.stalled_since.or(Some(context.now())) };
@@ -82,9 +102,9 @@ impl Throttle {
     }
 
     pub fn record_large_reply(&mut self, context: &Context, table: &Exports, method: MethodName) {
-        if !self.large_methods.contains(&method) {
-            self.large_methods.truncate(MAX_LARGE_METHODS - 1);
-            self.large_methods.push_front(method);
+        if !self.backlog.large_methods.contains(&method) {
+            self.backlog.large_methods.truncate(MAX_LARGE_METHODS - 1);
+            self.backlog.large_methods.push_front(method);
         }
         self.update(context, table);
     }
@@ -95,9 +115,9 @@ impl Throttle {
             return Poll::Ready(());
         }
         let schedule = table.update_running_call(context, name, |call| {
-            if call.schedule == Schedule::Normal && self.large_methods.contains(&call.method) {
+            if call.schedule == Schedule::Normal && self.backlog.large_methods.contains(&call.method) {
                 call.schedule = Schedule::Suspended;
-                self.suspended.push_back(name);
+                self.backlog.suspended.push_back(name);
             }
             call.schedule
         });
@@ -109,17 +129,20 @@ impl Throttle {
     pub fn advance(&mut self, context: &mut Context, table: &mut Exports) -> Time {
         let has_room = self.update(context, table);
         // Each resumed handler may add a large reply, so each change of the session resumes only one.
-        if !self.suspended.is_empty()
+        if !self.backlog.suspended.is_empty()
             && !self.suspends_handlers(context)
             && let index = self.select_suspended_index(table)
-            && let Some(name) = self.suspended.remove(index)
+            && let Some(name) = self.backlog.suspended.remove(index)
         {
-            self.suspended.free_if_empty();
+            if self.backlog.suspended.is_empty() {
+                self.backlog.suspended.shrink_to_fit();
+            }
             resume_call(context, table, name, Schedule::Normal);
         }
         self.delay.iter_mut().for_each(|delay| delay.forced.clear());
         // Nothing reports that other sessions have freed memory, or that a resumed handler has gone back to waiting.
-        let deadline = if has_room && self.suspended.is_empty() { Time::MAX } else { context.now() + RETRY_INTERVAL };
+        let deadline =
+            if has_room && self.backlog.suspended.is_empty() { Time::MAX } else { context.now() + RETRY_INTERVAL };
         if table.delaying_gifts().is_empty() {
             self.delay = None;
             return deadline;
@@ -131,9 +154,23 @@ impl Throttle {
         deadline.min(interrupt_handlers(context, table))
     }
 
+    /// The calls start once the peer's port is closed, or its silence has used half of the time that they had left.
+    #[cold]
+    fn update_flush(&mut self, context: &Context, table: &Exports) {
+        if !self.is_congested || !context.link.is_suspect() {
+            (self.backlog.flush_at, self.is_flushing) = (None, false);
+            return;
+        }
+        let flush_at = *self.backlog.flush_at.get_or_insert_with(|| {
+            let (silent_since, deadline) = (context.link.last_arrival(), table.find_first_critical_deadline());
+            deadline.map_or(Time::MAX, |deadline| silent_since + (deadline - silent_since) / 2)
+        });
+        self.is_flushing = flush_at <= context.now() || (flush_at < Time::MAX && context.link.is_peer_port_closed());
+    }
+
     /// Prefers a call that a gift waits for.
     fn select_suspended_index(&self, table: &Exports) -> usize {
-        let names = self.suspended.iter().take_while(|_| !table.delaying_gifts().is_empty());
+        let names = self.backlog.suspended.iter().take_while(|_| !table.delaying_gifts().is_empty());
         names
             .map(|name| table.delaying_gifts().contains(&name.reference))
             .position(|is_awaited| is_awaited)

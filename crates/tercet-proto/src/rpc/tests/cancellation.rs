@@ -4,7 +4,7 @@ use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn is_cancelled(network: &Network, request: &Request) -> bool {
+pub(super) fn is_cancelled(network: &Network, request: &Request) -> bool {
     network.events[HOST].iter().any(|event| matches!(event, Event::RequestCancelled(id) if *id == request.id))
 }
 

@@ -398,3 +398,26 @@ fn drop_a_call_that_expired_unsent_before_a_gift_which_is_never_redeemed() {
         assert_eq!(network.answer_requests(HOST).len(), 1, "length={length}");
     }
 }
+
+#[test]
+fn confirm_an_onward_gift_behind_large_calls_on_a_reference_that_has_not_opened() {
+    for (byte_count, is_given_later) in [(100, false), (33_000, false), (33_000, true), (2_000_000, true)] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        network.start_call(reference, OutgoingCall::default());
+        let certificate = network.issue_certificate(reference);
+        let first_gift = network.endpoints[CALLEE].redeem(certificate);
+        network.run_for(SECOND);
+        network.endpoints[CALLEE].reference(first_gift).start_call(create_call(vec![0; byte_count])).unwrap();
+        is_given_later.then(|| network.run_for(SECOND));
+        let [recipient, giver, _] = &mut network.endpoints;
+        let Poll::Ready(Ok(certificate)) = giver.issue_certificate(&first_gift.into(), recipient.0.tables.node.id)
+        else {
+            panic!("`first_gift` is not confirmed")
+        };
+        let onward_gift = recipient.redeem(certificate);
+        network.run_for(11 * SECOND);
+        let result = network.endpoints[CALLER].reference(onward_gift).poll_ready();
+        assert_eq!(result, Poll::Ready(Ok(())), "byte_count={byte_count}");
+    }
+}

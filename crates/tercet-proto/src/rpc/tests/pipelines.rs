@@ -1,5 +1,6 @@
 //! Detached calls on the promise of a detached call, which both outlast their timeouts.
 
+use super::cancellation::is_cancelled;
 use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -181,9 +182,7 @@ fn assert_timeout_before_timers(network: &mut Network, id: CallId) {
     assert!(is_timeout, "the outcome is {outcome:?}");
 }
 
-/// A known issue (`journal/bugs/timeouts/partial-result-at-deadline.md`).
 #[test]
-#[should_panic(expected = "the outcome is Some(Ok(()))")]
 fn report_no_result_of_a_handler_that_returns_at_its_deadline() {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);
@@ -194,19 +193,36 @@ fn report_no_result_of_a_handler_that_returns_at_its_deadline() {
     assert_timeout_before_timers(&mut network, id);
 }
 
-/// A known issue (`journal/bugs/call-state/pipeline-of-ended-session.md`).
 #[test]
-#[should_panic(expected = "is_session_ended=true")]
 fn run_the_detached_pipeline_of_a_caller_whose_session_has_ended() {
-    for is_session_ended in [false, true] {
+    for (is_session_ended, timeout) in [(false, None), (true, None), (true, Some(Duration::MAX))] {
         let mut network = Network::new(&Config { lease_duration: 4 * SECOND, ..Config::default() });
         let reference = network.obtain_reference(CALLER, HOST);
-        detach_pipeline(&mut network, reference, None, 3);
+        detach_pipeline(&mut network, reference, timeout, 3);
         let creation = network.take_request(HOST).unwrap();
         network.isolated = is_session_ended.then_some(CALLER);
         network.run_for(10 * SECOND);
+        assert!(!is_cancelled(&network, &creation));
         network.return_new_object(HOST, &creation);
         assert_eq!(list_payloads(&mut network, HOST), [0, 1, 2], "is_session_ended={is_session_ended}");
+    }
+}
+
+#[test]
+fn cancel_the_handler_of_an_ended_session_at_once_unless_pipelined_calls_need_its_result() {
+    let config = Config { lease_duration: 4 * SECOND, ..Config::default() };
+    for (call_count, timeout, expected_seconds) in
+        [(0, None, 4..6), (1, None, 29..31), (1, Some(Duration::MAX), 38..40)]
+    {
+        let mut network = Network::new(&config);
+        let reference = network.obtain_reference(CALLER, HOST);
+        detach_pipeline(&mut network, reference, timeout, call_count);
+        let creation = network.take_request(HOST).unwrap();
+        network.isolated = Some(CALLER);
+        let wait = network.run_until(|network| is_cancelled(network, &creation));
+        assert!(expected_seconds.contains(&wait.as_secs()), "call_count={call_count}, timeout={timeout:?}: {wait:?}");
+        network.return_new_object(HOST, &creation);
+        assert_eq!(list_payloads(&mut network, HOST), []);
     }
 }
 

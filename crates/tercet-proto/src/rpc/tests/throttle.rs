@@ -220,35 +220,37 @@ fn keep_the_queued_calls_of_a_suspect_caller_when_memory_is_short() {
     assert!(result_count >= 17, "the host ran the queued calls and discarded their results");
 }
 
-/// Returns whether a detached call behind 20 awaited ones starts, if the caller is killed after all have arrived.
-fn is_detached_call_started_after_kill(result_bytes: usize) -> bool {
+/// Returns when a detached call behind 20 awaited ones starts, if the caller falls silent after all have arrived.
+fn measure_start_of_detached_call(result_bytes: usize, is_port_closed: bool) -> Option<Duration> {
     let mut network = create_network(Config { max_buffered_bytes_per_peer: MIB / 4, ..Config::default() });
     let reference = network.obtain_reference(CALLER, HOST);
     network.start_calls(reference, 20, 0);
     let detached = network.start_call(reference, create_call(vec![1]));
     network.endpoints[CALLER].call(detached).detach();
     network.run_for(SECOND / 10);
-    network.rejected = Some(CALLER);
-    let mut is_started = false;
+    (network.isolated, network.rejected) = (Some(CALLER), is_port_closed.then_some(CALLER));
+    let (silent_since, mut delay) = (network.now, None);
     for _ in 0..3000 {
         for request in std::mem::take(&mut network.requests[HOST]) {
-            is_started |= request.message.payload == [1];
+            assert!(request.deadline > Some(network.now), "a call has started after its deadline");
+            delay = delay.or((request.message.payload == [1]).then(|| network.now - silent_since));
             let result = OutgoingMessage { payload: vec![0; result_bytes], ..OutgoingMessage::default() };
             network.endpoints[HOST].request(request.id).finish(Ok(result));
         }
         network.run_for(SECOND / 10);
+        assert!(network.endpoints[HOST].statistics().buffered_bytes < MIB / 2);
     }
     assert_eq!(network.endpoints[HOST].session_count(), 0);
-    is_started
+    delay
 }
 
-/// A known bug (`journal/bugs/payload-memory/suspect-callers-queue.md`).
 #[test]
-#[should_panic(expected = "the host discarded the detached call behind large results")]
 fn start_the_detached_call_of_a_killed_caller_behind_large_results() {
-    assert!(is_detached_call_started_after_kill(KIB));
-    assert!(
-        is_detached_call_started_after_kill(100 * KIB),
-        "the host discarded the detached call behind large results"
-    );
+    for (result_bytes, is_port_closed, expected_seconds) in
+        [(KIB, true, 0..3), (100 * KIB, true, 2..6), (100 * KIB, false, 15..18)]
+    {
+        let delay = measure_start_of_detached_call(result_bytes, is_port_closed);
+        let is_expected = delay.is_some_and(|delay| expected_seconds.contains(&delay.as_secs()));
+        assert!(is_expected, "result_bytes={result_bytes}, is_port_closed={is_port_closed}: {delay:?}");
+    }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Export;
 use crate::rpc::frame::{CallFlags, CallUpdate, ImportFrame};
+use crate::rpc::holder::compute_retention;
 use crate::rpc::ids::{CallName, Position, Waiver};
 use crate::rpc::partition::ExportMessage;
 use crate::rpc::session::Context;
@@ -91,11 +92,18 @@ impl Export {
         }
     }
 
-    /// Cancels the queued and the running calls.
-    pub(super) fn cancel_calls(&mut self, context: &mut Context) {
-        self.queue.cancel_queued();
-        for position in self.queue.running.iter().map(|call| call.position).collect::<Vec<_>>() {
-            self.update_call(context, position, CallUpdate::Cancel);
+    /// Cancels the queued and the running calls. Those in the sorted `kept_calls` that need nothing more from their caller
+    /// are left to their deadlines, which are then at most one retention away.
+    pub(super) fn cancel_calls(&mut self, context: &mut Context, kept_calls: &[Position]) {
+        let max_deadline = context.now() + compute_retention(context.config(), Duration::ZERO);
+        let select_update = |call: &IncomingCall| match call.deadline() {
+            _ if call.has_streams() || kept_calls.binary_search(&call.position).is_err() => Some(CallUpdate::Cancel),
+            Some(deadline) if deadline <= max_deadline => None,
+            _ => Some(CallUpdate::SetTimeout(max_deadline - call.made_at)),
+        };
+        let updates = self.queue.iter_calls().filter_map(|call| Some((call.position, select_update(call)?)));
+        for (position, update) in updates.collect::<Vec<_>>() {
+            self.update_call(context, position, update);
         }
     }
 

@@ -73,7 +73,7 @@ pub(in crate::rpc) struct Export {
     redeemed_count: u64,
     pub timer: Timer,
     pub is_listed_as_ready: bool,
-    is_abandoned: bool,
+    pub is_abandoned: bool,
 }
 
 #[derive(Default)]
@@ -278,7 +278,7 @@ impl Export {
             return;
         }
         // A holder releases a reference with unanswered calls only after a break has ended them.
-        self.cancel_calls(context);
+        self.cancel_calls(context, &[]);
         match self.state {
             // The holder has given up on the handoff.
             State::Promised | State::Unconfirmed { .. } => self.discard(context),
@@ -286,13 +286,14 @@ impl Export {
         }
     }
 
-    /// Handles the end of the holder's session. The calls that arrived whole and in order still run.
-    pub fn abandon(&mut self, context: &mut Context, last_expiry: Time) {
+    /// Handles the end of the holder's session. The calls that arrived whole and in order still run. Those in
+    /// `pipelined_calls` are not cancelled, since other calls need their complete results.
+    pub fn abandon(&mut self, context: &mut Context, last_expiry: Time, pipelined_calls: &[Position]) {
         if std::mem::replace(&mut self.is_abandoned, true) {
             return;
         }
         self.truncate_queue(context, self.queue.first_incomplete(), ReferenceError::FenceNotReached);
-        self.cancel_calls(context);
+        self.cancel_calls(context, pipelined_calls);
         self.mark_released(IssuedCertificates { count: u64::MAX, last_expiry });
     }
 

@@ -11,7 +11,7 @@ use crate::rpc::node::{Object, Rights};
 use crate::rpc::partition::HolderMessage;
 use crate::rpc::session::export::{Fork, Source};
 use crate::rpc::session::imports;
-use crate::{ForeignGift, ReferenceId};
+use crate::{ForeignGift, ReferenceError, ReferenceId};
 
 /// A gift that this node must resolve.
 pub(super) struct Placeholder {
@@ -55,6 +55,10 @@ impl Exports {
 
     /// Turns an offer into a descriptor for the peer. An object of this node is restricted by `rights`.
     pub fn describe(&mut self, context: &mut Context, offer: Offer, rights: &Rights) -> Descriptor {
+        if context.peer.is_ended() {
+            context.tables.discard_offer(offer);
+            return Descriptor::Broken(ReferenceError::PipelineFailed);
+        }
         // The recipient has a round trip and a handshake ahead of it, so the giver's calls still arrive first.
         context.link.prioritize();
         match offer {

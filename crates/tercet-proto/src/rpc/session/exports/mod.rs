@@ -18,7 +18,7 @@ use self::drain::AwaitedCertificates;
 pub(super) use self::drain::compute_last_issue;
 pub(in crate::rpc) use self::redemption::Redemption;
 use super::Context;
-use super::call_queue::IncomingCall;
+use super::call_queue::{IncomingCall, QueuedCall};
 use super::drop_log::DROP_BYTES;
 use super::export::{Export, ForkRequest, Source};
 use crate::lazy_box::LazyBox;
@@ -106,6 +106,16 @@ impl Exports {
         Some((CallName { reference, position: call.position }, call))
     }
 
+    /// Returns the first deadline of the queued calls whose expiry would stop a detached call behind them.
+    pub(super) fn find_first_critical_deadline(&self) -> Option<Time> {
+        let calls = self
+            .entries
+            .values()
+            .flat_map(|export| export.queue.queued.iter().rev().skip_while(|queued| !queued.call.is_detached()));
+        let critical_calls = calls.filter(|queued| !queued.call.is_detached() && !queued.call.flags.allows_skip());
+        critical_calls.map(QueuedCall::deadline).min()
+    }
+
     pub fn has_ready(&self) -> bool {
         self.first_ready.is_some()
     }
@@ -147,10 +157,12 @@ impl Exports {
         number: ReferenceNumber,
         change: impl FnOnce(&mut Export, &mut Context<'a>) -> T,
     ) -> Option<T> {
+        let session_end = self.teardown.as_ref().and_then(|teardown| teardown.last_expiry);
+        let session_end = session_end.map(|last_expiry| (last_expiry, self.list_pipelined_calls(number)));
         let export = &mut **self.entries.get_mut(&number)?;
         let (before, was_delaying_gift) = (export.usage(), export.forks.has_confirmed());
-        if let Some(last_expiry) = self.teardown.as_ref().and_then(|teardown| teardown.last_expiry) {
-            export.abandon(context, last_expiry);
+        if let Some((last_expiry, pipelined_calls)) = session_end {
+            export.abandon(context, last_expiry, &pipelined_calls);
         }
         let output = change(export, context);
         let object = self.dormant.as_ref().and(export.object.as_ref()).map(Arc::downgrade);
@@ -255,9 +267,8 @@ impl Exports {
     pub fn audit(&self) -> Result<(), String> {
         let mut usage = Usage::default();
         for (number, export) in self.entries.iter() {
-            let queue = &export.queue;
-            let calls = queue.queued.iter().map(|queued| &queued.call).chain(&queue.running);
-            compare_counts("bytes of an export's calls", queue.charged_bytes, calls.map(|call| call.charge).sum())?;
+            let charged_bytes = export.queue.iter_calls().map(|call| call.charge).sum();
+            compare_counts("bytes of an export's calls", export.queue.charged_bytes, charged_bytes)?;
             compare_counts("export delays a gift", self.delaying_gifts.contains(number), export.forks.has_confirmed())?;
             let is_listed = self.first_ready == Some(*number) || self.later_ready.contains(number);
             compare_counts("export is ready", is_listed && export.is_ready(), export.is_ready())?;

@@ -26,17 +26,21 @@ impl ActiveSession<'_> {
     ) -> Option<()> {
         let Self { exports, dispatcher, context, .. } = self;
         let is_large = result.as_ref().is_ok_and(|reply| estimate_reply_bytes(reply, &offers) > LARGE_REPLY_BYTES);
+        let needs_admission = is_large || (dispatcher.throttle.is_flushing && offers.is_empty());
         let (mut call, reply, rights) = exports.update(context, name.reference, |export, context| {
             let is_blocking = export.queue.blocking_call().is_some_and(|call| call.position == name.position);
             let mut call = export.queue.finish(name.position)?;
-            if call.promise.is_some() {
-                fail_early_pipeline(context, name, &mut call);
+            if result.is_ok() {
+                invalidate_late_result(context, name, &mut call);
             }
             context.peer.incoming_latency.add_sample(context.now() - call.arrived_at);
             let result = match result {
                 Ok(reply) => {
-                    let admission =
-                        if is_large { admit_large_reply(context, &call, reply, !offers.is_empty()) } else { Ok(()) };
+                    let admission = if needs_admission {
+                        admit_large_reply(context, &call, reply, !offers.is_empty())
+                    } else {
+                        Ok(())
+                    };
                     admission.inspect(|()| record_reply(context, export, &call, reply)).map(|()| reply)
                 }
                 Err(error) => Err(convert_error(error.clone(), &call, is_blocking)),
@@ -61,13 +65,12 @@ impl ActiveSession<'_> {
     }
 }
 
-/// A handler that was cancelled, or has seen its deadline before the export's timer, may return an incomplete object. That
-/// must not resolve the promise, whose gifts the caller cannot stop. The end of a session cancels calls that must still run.
-fn fail_early_pipeline(context: &mut Context, name: CallName, call: &mut IncomingCall) {
+/// A handler that was cancelled, or has seen its deadline before the export's timer, may return an incomplete result. That
+/// must not precede the caller's timeout, nor resolve the promise, whose gifts the caller cannot stop.
+#[inline]
+fn invalidate_late_result(context: &mut Context, name: CallName, call: &mut IncomingCall) {
     let is_overdue = call.deadline().is_some_and(|deadline| deadline <= context.now());
-    let is_cancelled = call.flags.contains(CallFlags::CANCELLED) && !context.peer.is_ended();
-    call.resolves_promise &= !is_overdue && !is_cancelled;
-    // The reply can precede the caller's timer, and must not succeed without the pipeline.
+    call.resolves_promise &= !is_overdue && !call.flags.contains(CallFlags::CANCELLED);
     if is_overdue {
         context.send(&ImportFrame::Overdue { call: name, timeout: call.timeout, is_for_gift: false });
     }

@@ -5,7 +5,7 @@ use bytes::{Buf, BytesMut};
 use super::{Context, Exports};
 use crate::Time;
 use crate::rpc::frame::{ExportFrame, Frame, IssuedCertificates};
-use crate::rpc::ids::ReferenceNumber;
+use crate::rpc::ids::{Position, ReferenceNumber};
 
 /// More than the length of a `Release` frame.
 const MAX_RELEASE_BYTES: usize = 40;
@@ -49,6 +49,14 @@ impl Exports {
         let teardown = self.teardown.get_or_insert_default();
         (teardown.last_expiry, teardown.unabandoned) = (Some(last_expiry), None);
         self.continue_teardown(context);
+    }
+
+    /// Returns the calls of export `number` on whose promises calls are queued, in order, unless it is abandoned already.
+    #[cold]
+    pub(super) fn list_pipelined_calls(&self, number: ReferenceNumber) -> Vec<Position> {
+        let Some(export) = self.get(number).filter(|export| !export.is_abandoned) else { return Vec::new() };
+        let has_calls = |promise| self.get(promise).is_some_and(|promise| !promise.queue.queued.is_empty());
+        export.queue.iter_calls().filter(|call| call.promise.is_some_and(has_calls)).map(|call| call.position).collect()
     }
 
     /// Returns whether work remains.
