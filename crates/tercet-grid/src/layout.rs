@@ -6,6 +6,8 @@ pub const MANIFEST_FILE: &str = "manifest.json";
 pub const MACHINE_FILE: &str = "machine.json";
 /// The CPU time, memory and sockets of each process.
 pub const SAMPLE_FILE: &str = "samples.jsonl";
+/// The CPU time and the traffic of the machine and its links.
+pub const MACHINE_SAMPLE_FILE: &str = "machine-samples.jsonl";
 /// The log of all faults.
 pub const FAULT_FILE: &str = "faults.jsonl";
 /// The standard error of every node.
@@ -13,6 +15,7 @@ pub const NODE_LOG_FILE: &str = "nodes.log";
 /// The rates of calls and artifacts, which the launcher computes for the nodes.
 pub const RATES_FILE: &str = "work-rates.bin";
 pub const JSON_REPORT_FILE: &str = "report.json";
+pub const MARKDOWN_REPORT_FILE: &str = "report.md";
 pub const HTML_REPORT_FILE: &str = "report.html";
 
 /// A history for each process.
@@ -29,14 +32,16 @@ pub const COMPACT_HISTORY_FILE: &str = "history.bin";
 /// A Prometheus service discovery file for each node.
 pub const TARGET_DIRECTORY: &str = "targets";
 
-pub const FILES: [&str; 8] = [
+pub const FILES: [&str; 10] = [
     MANIFEST_FILE,
     MACHINE_FILE,
     SAMPLE_FILE,
+    MACHINE_SAMPLE_FILE,
     FAULT_FILE,
     NODE_LOG_FILE,
     RATES_FILE,
     JSON_REPORT_FILE,
+    MARKDOWN_REPORT_FILE,
     HTML_REPORT_FILE,
 ];
 pub const SUBDIRECTORIES: [&str; 5] =

@@ -48,7 +48,8 @@ pub enum Answer {
     Done,
     /// `None` if a first call failed.
     Assigned(Option<JobTiming>),
-    Reply(Reply),
+    /// With the microseconds that the handler took.
+    Reply(Reply, u32),
 }
 
 #[derive(Serialize, Deserialize)]

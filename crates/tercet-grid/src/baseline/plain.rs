@@ -29,6 +29,7 @@ use crate::{
         artifact::{Artifact, CHUNK_BYTES, DIGEST_BYTES, Verifier},
         driver::Driver,
     },
+    measure::{Phase, time_phase},
     plan::NodeIndex,
 };
 
@@ -141,7 +142,7 @@ impl PlainSockets {
     async fn call_over_tcp(&self, peer: NodeIndex, call: Call) -> Result<Answer> {
         let mut connection = match self.take_idle_connection(peer) {
             Some(connection) => connection,
-            None => BufReader::new(tcp::connect(self.driver, peer).await?),
+            None => BufReader::new(time_phase(Phase::Handshake, tcp::connect(self.driver, peer)).await?),
         };
         let [upload, download] = call.list_artifacts();
         write_message(&mut connection, &call, upload).await?;

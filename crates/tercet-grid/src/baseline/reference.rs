@@ -1,6 +1,6 @@
 //! A token whose calls are recorded and checked like those of a Tercet reference.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures_util::FutureExt;
 use tercet::{CallError, UnknownReason};
@@ -10,12 +10,15 @@ use super::{
     token::Token,
     transport::Transport,
 };
-use crate::harness::{
-    driver::Driver,
-    history::ReferenceHistory,
-    message::{Method, Reply},
-    schedule::{CallShape, Transfer},
-    system::ObjectReference,
+use crate::{
+    harness::{
+        driver::Driver,
+        history::ReferenceHistory,
+        message::{Method, Reply},
+        schedule::{CallShape, Transfer},
+        system::ObjectReference,
+    },
+    measure::{Phase, PhaseRecorder, time_phase},
 };
 
 pub struct TokenReference<T: 'static> {
@@ -38,10 +41,15 @@ impl<T: Transport> TokenReference<T> {
             Method::Get => ObjectCall::Get(request),
             Method::Put => ObjectCall::Put(request),
         };
-        self.transport.call(self.token.object.host, Call::Object(self.token, call)).map(move |answer| {
+        let answer = self.transport.call(self.token.object.host, Call::Object(self.token, call)).inspect(|answer| {
+            if let (&Ok(Answer::Reply(_, handler_us)), Some(recorder)) = (answer, PhaseRecorder::get_current()) {
+                recorder.add_duration(Phase::Handler, Duration::from_micros(handler_us.into()));
+            }
+        });
+        time_phase(Phase::Network, answer).map(move |answer| {
             let result = match answer {
                 // A baseline promises no order, so this index passes the check of it.
-                Ok(Answer::Reply(reply)) => Ok(Reply { execution_index: reply.position.into(), ..reply }),
+                Ok(Answer::Reply(reply, _)) => Ok(Reply { execution_index: reply.position.into(), ..reply }),
                 Ok(_) => Err("the answer is not a reply".into()),
                 Err(error) => Err(format!("{error:#}")),
             };

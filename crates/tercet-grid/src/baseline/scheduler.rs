@@ -118,8 +118,9 @@ impl<T: Transport> Scheduler<T> {
         } else if !giver_calls.is_empty() {
             driver.spawn(join_all(giver_calls));
         }
+        let send_time = driver.now();
         match self.transport.call(worker, Call::Assign(job, gifts)).await? {
-            Answer::Assigned(timing) => Ok(timing.map_or(AssignmentOutcome::Failed, AssignmentOutcome::Ready)),
+            Answer::Assigned(timing) => Ok(AssignmentOutcome::from_reply(send_time, timing)),
             _ => bail!("the answer is not that of an assignment"),
         }
     }

@@ -1,6 +1,6 @@
 //! Answers the calls to one process.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Instant};
 
 use anyhow::Result;
 use futures_util::future::BoxFuture;
@@ -70,16 +70,18 @@ impl Objects {
 
     pub async fn handle_call(&self, descriptor: ObjectDescriptor, call: ObjectCall) -> Answer {
         self.driver.wait_for_start().await;
+        let start = Instant::now();
         let create_object = || HostedObject::create(self.driver, descriptor, None).into();
         let object = self.objects.lock().entry(descriptor.id).or_insert_with(create_object).clone();
+        let create_answer = |reply| Answer::Reply(reply, start.elapsed().as_micros() as u32);
         match call {
             ObjectCall::Create => Answer::Done,
             ObjectCall::Release => {
                 self.objects.lock().remove(&descriptor.id);
                 Answer::Done
             }
-            ObjectCall::Query(request) => Answer::Reply(object.answer_query(request).await),
-            ObjectCall::Get(request) | ObjectCall::Put(request) => Answer::Reply(object.execute_request(&request, 0)),
+            ObjectCall::Query(request) => create_answer(object.answer_query(request).await),
+            ObjectCall::Get(request) | ObjectCall::Put(request) => create_answer(object.execute_request(&request, 0)),
         }
     }
 }

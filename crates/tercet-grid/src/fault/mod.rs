@@ -13,6 +13,5 @@ mod wall_clock;
 pub use log::{Cause, FaultRecord, read_fault_log};
 pub use namespace::enter_namespace;
 pub use network::NetworkFaults;
-#[allow(unused_imports)]
-pub use shaper::{LinkCounters, LinkUsage, Shaper};
+pub use shaper::{LinkCounters, Shaper};
 pub use wall_clock::schedule_clock_steps;

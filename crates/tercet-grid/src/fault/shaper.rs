@@ -67,6 +67,10 @@ impl Direction {
     fn get_queue_number(self, link_index: usize) -> usize {
         1 + 2 * link_index + self as usize
     }
+
+    fn format_device(self, link_index: usize) -> String {
+        format!("queue{}", self.get_queue_number(link_index))
+    }
 }
 
 /// The queues of all links.
@@ -86,6 +90,13 @@ impl Shaper {
         Ok(Self { owners: links.iter().map(|link| link.owner).collect() })
     }
 
+    /// Returns the devices that transmit what each link's owner sends and receives.
+    pub fn list_queue_devices(&self) -> Vec<(LinkOwner, [String; 2])> {
+        let list_devices =
+            |index| [Direction::Sent, Direction::Received].map(|direction| direction.format_device(index));
+        self.owners.iter().enumerate().map(|(index, &owner)| (owner, list_devices(index))).collect()
+    }
+
     pub fn read_link_usage(&self) -> Result<Vec<LinkUsage>> {
         if self.owners.is_empty() {
             return Ok(Vec::new());
@@ -98,7 +109,7 @@ impl Shaper {
         let offers: HashMap<_, _> = actions.map(|action| (action["to_dev"].as_str(), &action["stats"])).collect();
         let queues: HashMap<_, _> = queues.iter().map(|queue| (queue["dev"].as_str(), queue)).collect();
         let get_counters = |direction: Direction, link_index| {
-            let device = format!("queue{}", direction.get_queue_number(link_index));
+            let device = direction.format_device(link_index);
             let (offer, queue) = (offers.get(&Some(&*device))?, queues.get(&Some(&*device))?);
             let (sent_bytes, sent_packets) = (queue["bytes"].as_u64()?, queue["packets"].as_u64()?);
             let unsent_packets = offer["packets"].as_u64()?.saturating_sub(sent_packets);

@@ -2,7 +2,7 @@
 //!
 //! An artifact is pseudorandom bytes followed by their digest, so that neither end stores it or generates it twice.
 
-use std::{hash::Hasher, io};
+use std::{hash::Hasher, io, time::Instant};
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -10,7 +10,10 @@ use tercet::ByteStream;
 use twox_hash::XxHash3_64;
 
 use super::message::{Request, TransferOutcome};
-use crate::workload::Artifacts;
+use crate::{
+    measure::{Phase, PhaseRecorder},
+    workload::Artifacts,
+};
 
 /// Takes about 10 us to generate and hash, which is the longest that a call waits for it.
 pub const CHUNK_BYTES: usize = 128 << 10;
@@ -52,11 +55,15 @@ impl Artifact {
     /// Generates the artifact on demand. The last chunk ends with the digest.
     pub fn generate_chunks(self) -> impl Iterator<Item = Bytes> + Send {
         let mut hasher = XxHash3_64::new();
-        let mut rng = SmallRng::seed_from_u64(self.seed);
+        let (mut rng, recorder) = (SmallRng::seed_from_u64(self.seed), PhaseRecorder::get_current());
         (0..self.byte_count.max(1)).step_by(CHUNK_BYTES).map(move |offset| {
-            let remaining_bytes = self.byte_count - offset;
+            let (remaining_bytes, step) =
+                (self.byte_count - offset, recorder.as_ref().map(|recorder| (recorder, Instant::now())));
             let mut chunk = generate_bytes(rng.random(), remaining_bytes.min(CHUNK_BYTES as u64) as usize);
             hasher.write(&chunk);
+            if let Some((recorder, start)) = step {
+                recorder.record_chunk(Phase::Source, start, offset + chunk.len() as u64, self.byte_count);
+            }
             if chunk.len() as u64 == remaining_bytes {
                 chunk.extend(self.finish_digest(&hasher));
             }
@@ -96,17 +103,29 @@ pub struct Verifier {
     remaining_bytes: u64,
     /// What followed the content.
     trailer: Vec<u8>,
+    recorder: Option<PhaseRecorder>,
 }
 
 impl Verifier {
     pub fn new(artifact: Artifact) -> Self {
-        Self { artifact, hasher: XxHash3_64::new(), remaining_bytes: artifact.byte_count, trailer: Vec::new() }
+        Self {
+            artifact,
+            hasher: XxHash3_64::new(),
+            remaining_bytes: artifact.byte_count,
+            trailer: Vec::new(),
+            recorder: PhaseRecorder::get_current(),
+        }
     }
 
     pub fn add_chunk(&mut self, chunk: &[u8]) {
         let (content, trailer) = chunk.split_at(self.remaining_bytes.min(chunk.len() as u64) as usize);
+        let step = self.recorder.as_ref().map(|recorder| (recorder, Instant::now()));
         self.hasher.write(content);
         self.remaining_bytes -= content.len() as u64;
+        if let Some((recorder, start)) = step {
+            let byte_count = self.artifact.byte_count;
+            recorder.record_chunk(Phase::Reader, start, byte_count - self.remaining_bytes, byte_count);
+        }
         if self.trailer.len() <= DIGEST_BYTES {
             self.trailer.extend_from_slice(trailer);
         }

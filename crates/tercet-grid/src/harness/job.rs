@@ -12,11 +12,23 @@ use super::{
     system::ObjectReference,
     traffic::{OperationGroup, ScoredReference},
 };
-use crate::measure::JobTiming;
+use crate::{
+    measure::{JobTimes, JobTiming, Phase, PhaseRecorder, Phases},
+    plan::NodeIndex,
+};
+
+/// A first call that has succeeded.
+pub struct FirstCall {
+    /// The time of the result, less the service time.
+    result_time: Duration,
+    host: NodeIndex,
+    phases: Phases,
+}
 
 pub struct RunningJob<R> {
     pub group: Arc<OperationGroup>,
     job: Job,
+    arrival_time: Duration,
     used_references: Vec<Arc<ScoredReference<R>>>,
     unused_references: Vec<Arc<ScoredReference<R>>>,
     rng: SmallRng,
@@ -25,31 +37,32 @@ pub struct RunningJob<R> {
 impl<R: ObjectReference> RunningJob<R> {
     pub fn new(driver: &'static Driver, job: Job) -> Self {
         let (group, rng) = (OperationGroup::new(driver, job.class), job.create_rng("worker"));
-        Self { group, job, used_references: Vec::new(), unused_references: Vec::new(), rng }
+        Self { group, job, arrival_time: driver.now(), used_references: Vec::new(), unused_references: Vec::new(), rng }
     }
 
-    /// Keeps `reference`. If it `is_used`, makes its first call, and returns a future of the time of the result.
+    /// Keeps `reference`. If it `is_used`, makes its first call, and returns a future of the result.
     pub fn add_reference(
         &mut self,
         reference: Arc<ScoredReference<R>>,
         is_used: bool,
-    ) -> Option<impl Future<Output = Option<Duration>> + Send + use<R>> {
+    ) -> Option<impl Future<Output = Option<FirstCall>> + Send + use<R>> {
         let first_call = is_used.then(|| self.make_first_call(&reference));
         if is_used { &mut self.used_references } else { &mut self.unused_references }.push(reference);
         first_call
     }
 
     /// Runs `first_calls` in the background. The result ends with them, and is `None` if one failed.
-    pub fn spawn_first_calls<F: Future<Output = Option<Duration>> + Send + 'static>(
+    pub fn spawn_first_calls<F: Future<Output = Option<FirstCall>> + Send + 'static>(
         &self,
         first_calls: Vec<F>,
     ) -> impl Future<Output = Option<JobTiming>> + use<R, F> {
         let (driver, (sender, receiver)) = (self.group.driver, oneshot::channel());
-        self.group.spawn(join_all(first_calls).map(|times| {
-            let is_success = !times.contains(&None);
-            sender.send(times).is_ok() && is_success
+        self.group.spawn(join_all(first_calls).map(|calls| {
+            let calls: Option<Vec<_>> = calls.into_iter().collect();
+            calls.is_some_and(|calls| sender.send(calls).is_ok())
         }));
-        receiver.map(move |times| summarize_first_calls(times.ok()?, driver.now()))
+        let arrival_time = self.arrival_time;
+        receiver.map(move |calls| Some(summarize_first_calls(calls.ok()?, arrival_time, driver.now())))
     }
 
     pub fn list_references(&self) -> impl Iterator<Item = &Arc<ScoredReference<R>>> {
@@ -93,24 +106,37 @@ impl<R: ObjectReference> RunningJob<R> {
     fn make_first_call(
         &mut self,
         reference: &Arc<ScoredReference<R>>,
-    ) -> impl Future<Output = Option<Duration>> + Send + use<R> {
+    ) -> impl Future<Output = Option<FirstCall>> + Send + use<R> {
         let driver = self.group.driver;
         let shape = CallShape::draw(&driver.workload().calls, &mut self.rng);
         let transfers: Vec<_> =
             self.job.activity.list_transfers().map(|transfer| (reference.clone(), transfer)).collect();
-        reference.recorded.query_unscored(shape).map(move |is_success| {
+        let host = reference.recorded.history().object.host;
+        let (recorder, call) = PhaseRecorder::record_operation(|| reference.recorded.query_unscored(shape));
+        call.map(move |is_success| {
             let now = driver.now();
             for (reference, transfer) in transfers {
                 reference.start_transfer(now, transfer);
             }
-            is_success.then(|| now.saturating_sub(shape.service_time))
+            let mut phases = recorder.take_recording().phases;
+            // The service time is in `Unknown` if the host does not report its handler's time.
+            let unreported_service_time = phases.subtract_duration(Phase::Handler, shape.service_time);
+            phases.subtract_duration(Phase::Unknown, unreported_service_time);
+            is_success.then(|| FirstCall { result_time: now.saturating_sub(shape.service_time), host, phases })
         })
     }
 }
 
-fn summarize_first_calls(result_times: Vec<Option<Duration>>, replied: Duration) -> Option<JobTiming> {
-    let times: Vec<Duration> = result_times.into_iter().collect::<Option<_>>()?;
+fn summarize_first_calls(calls: Vec<FirstCall>, arrival_time: Duration, replied: Duration) -> JobTiming {
+    let slowest = calls.iter().max_by_key(|call| call.result_time);
     // A job that uses no reference is ready on arrival.
-    let [first_result, all_ready] = [times.iter().min(), times.iter().max()].map(|time| *time.unwrap_or(&replied));
-    Some(JobTiming { first_result, all_ready, replied })
+    let first_result = calls.iter().map(|call| call.result_time).min().unwrap_or(replied);
+    let all_ready = slowest.map_or(replied, |call| call.result_time);
+    let mut phases = Box::new(slowest.map(|call| call.phases).unwrap_or_default());
+    phases.add_remainder(Phase::Worker, all_ready.saturating_sub(arrival_time));
+    JobTiming {
+        times: JobTimes { first_result, all_ready, replied },
+        slowest_host: slowest.map(|call| call.host),
+        phases,
+    }
 }

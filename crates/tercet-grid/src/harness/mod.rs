@@ -8,7 +8,7 @@ pub mod history;
 pub mod job;
 pub mod message;
 pub mod object;
-mod runtime;
+pub mod runtime;
 pub mod schedule;
 pub mod system;
 mod timer;

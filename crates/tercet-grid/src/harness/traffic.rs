@@ -20,7 +20,7 @@ use super::{
     system::ObjectReference,
 };
 use crate::{
-    measure::{Class, ReferenceStart, ReferenceToken},
+    measure::{ArtifactDetails, Class, Phase, PhaseRecorder, ReferenceStart, ReferenceToken},
     plan::NodeIndex,
 };
 
@@ -112,8 +112,14 @@ impl<R: ObjectReference> ScoredReference<R> {
     pub fn start_transfer(&self, scheduled: Duration, transfer: Transfer) -> JoinHandle<()> {
         let meter = self.group.driver.meter();
         let token = meter.start_artifact(self.token, scheduled, transfer.byte_count);
-        let operation = self.recorded.transfer_artifact(transfer);
-        self.group.spawn(operation.inspect(move |&is_success| meter.end_artifact(token, is_success)))
+        let lateness = meter.now().saturating_sub(scheduled);
+        let (recorder, operation) = PhaseRecorder::record_operation(|| self.recorded.transfer_artifact(transfer));
+        self.group.spawn(operation.inspect(move |&is_success| {
+            let mut recording = recorder.take_recording();
+            recording.phases.add_duration(Phase::Lateness, lateness);
+            meter.record_artifact_details(token, ArtifactDetails { is_upload: transfer.is_upload, recording });
+            meter.end_artifact(token, is_success);
+        }))
     }
 
     /// Makes a small call at `start` and after every `gap`. It never returns.

@@ -4,6 +4,8 @@ mod arguments;
 mod children;
 mod clock;
 mod control;
+mod core_rate;
+mod machine_sample;
 mod output;
 mod process;
 mod record;
@@ -23,6 +25,8 @@ use anyhow::{Result, ensure};
 use crate::{fault::NetworkFaults, plan::Plan};
 pub use arguments::RunArguments;
 pub use clock::RunClock;
+pub use core_rate::CoreRate;
+pub use machine_sample::{MachineSample, read_machine_samples};
 pub use process::{NodeArguments, NodeProcess, StopReason};
 pub use record::{MachineRecord, Sample, read_machine_record, read_samples};
 

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tercet_check::log::LogReader;
 
+use super::CoreRate;
 use crate::{
     fault::LinkCounters,
     layout::{FAULT_FILE, MACHINE_FILE, SAMPLE_FILE},
@@ -38,6 +39,8 @@ pub struct MachineRecord {
     pub fault_effect_counts: BTreeMap<usize, u64>,
     #[serde(default)]
     pub link_counters: LinkCounters,
+    /// Measured after the nodes have stopped.
+    pub core_rate: Option<CoreRate>,
     /// The length of each log at the end of the run, by its path in the output directory.
     #[serde(default)]
     log_lengths: BTreeMap<PathBuf, u64>,
@@ -73,6 +76,7 @@ fn count_log_bytes(path: &Path) -> io::Result<u64> {
 
 /// The operating system's figures for one process at one time.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Sample {
     pub node: NodeIndex,
     pub generation: u32,
@@ -88,6 +92,14 @@ pub struct Sample {
     pub tcp_connections: u32,
     /// Datagrams that the kernel has dropped since the process started, because a receive buffer was full.
     pub dropped_datagrams: u32,
+    /// The threads of the node's runtime.
+    pub thread_count: u32,
+    /// The system time within `cpu_time`.
+    pub kernel_time: Duration,
+    /// Time blocked on a disk. The kernel counts it only with `kernel.task_delayacct`.
+    pub disk_time: Duration,
+    /// Time in a run queue.
+    pub core_wait_time: Duration,
 }
 
 /// Reads the machine record of the run in `directory`.

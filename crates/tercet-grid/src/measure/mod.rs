@@ -3,6 +3,7 @@
 //! Each process appends to its own log, which survives SIGKILL. Recording makes no system call for most records, and
 //! needs no timer or thread. The node records everything; the report decides what is scored.
 
+mod phase;
 mod record;
 
 use std::{
@@ -19,8 +20,10 @@ use crate::{
     layout::MEASUREMENT_DIRECTORY,
     plan::NodeIndex,
 };
+pub use phase::{PROGRESS_STEPS, Phase, PhaseRecorder, Phases, Recording, time_phase};
 pub use record::{
-    AssignmentOutcome, AssignmentStart, Class, Gauges, JobTiming, ObjectEvent, Probe, Record, ReferenceStart,
+    ArtifactDetails, AssignmentOutcome, AssignmentStart, Class, Gauges, JobTimes, JobTiming, ObjectEvent, Probe,
+    ReadyJob, Record, ReferenceStart,
 };
 
 /// An assignment that has started.
@@ -150,6 +153,11 @@ impl Meter {
     pub fn start_artifact(&self, reference: ReferenceToken, scheduled: Duration, bytes: u64) -> ArtifactToken {
         let record = Record::Artifact { reference: reference.0, bytes, scheduled };
         ArtifactToken(self.start_operation(&record, |counts| &mut counts.artifacts))
+    }
+
+    /// Records the direction and the phases of an artifact, before its end.
+    pub fn record_artifact_details(&self, token: ArtifactToken, details: ArtifactDetails) {
+        self.append_record(&Record::ArtifactDetails { artifact: token.0, details });
     }
 
     /// Records the end of an upload or a download.

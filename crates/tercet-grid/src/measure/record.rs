@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
+use super::{Phases, Recording};
 use crate::plan::NodeIndex;
 
 /// The part of the workload that an operation belongs to. Each class is scored separately.
@@ -37,9 +39,9 @@ pub struct AssignmentStart {
     pub hosts: Vec<NodeIndex>,
 }
 
-/// The progress of a job on the worker's clock. The worker returns it as the result of the assignment.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct JobTiming {
+/// The progress of a job on the worker's clock.
+#[derive(Clone, Copy, Debug, Serialize_tuple, Deserialize_tuple)]
+pub struct JobTimes {
     /// The first used reference returned a result.
     pub first_result: Duration,
     /// Every used reference had returned a result.
@@ -48,15 +50,49 @@ pub struct JobTiming {
     pub replied: Duration,
 }
 
+/// The result of an assignment.
+#[derive(Clone, Debug, Serialize_tuple, Deserialize_tuple)]
+pub struct JobTiming {
+    pub times: JobTimes,
+    /// The host of the slowest used reference.
+    pub slowest_host: Option<NodeIndex>,
+    /// The phases of that reference's first call. They add up to the time from the job's arrival until `all_ready`.
+    pub phases: Box<Phases>,
+}
+
+/// A job whose first calls have succeeded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadyJob {
+    /// When the scheduler had prepared the gifts and sent the assignment, on its own clock.
+    pub send_time: Duration,
+    pub timing: JobTiming,
+}
+
+/// The direction and the phases of an artifact.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArtifactDetails {
+    pub is_upload: bool,
+    pub recording: Recording,
+}
+
 /// How an assignment ended.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AssignmentOutcome {
-    /// Every used reference returned a correct result.
-    Ready(JobTiming),
+    /// `Ready`, in the logs of 0.3 and earlier.
+    ReadyWithoutPhases(JobTimes),
     /// The worker replied that a reference or a first call failed.
     Failed,
     /// The assignment could not be sent, or the worker did not reply.
     Unanswered,
+    /// Every used reference returned a correct result.
+    Ready(ReadyJob),
+}
+
+impl AssignmentOutcome {
+    /// Returns the outcome of an assignment that was sent at `send_time`, and that the worker answered with `timing`.
+    pub fn from_reply(send_time: Duration, timing: Option<JobTiming>) -> Self {
+        timing.map_or(Self::Failed, |timing| Self::Ready(ReadyJob { send_time, timing }))
+    }
 }
 
 /// A reference that this node holds and sends scored work on.
@@ -137,4 +173,5 @@ pub enum Record {
     ReissueEnd { failed: AssignmentStart, failure_time: Duration, is_ready: bool, time: Duration },
     BlobBytes { stampede: u32, sent_bytes: u64, foreign_rack_bytes: u64 },
     BrokenReference,
+    ArtifactDetails { artifact: u32, details: ArtifactDetails },
 }

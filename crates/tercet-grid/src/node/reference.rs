@@ -14,16 +14,19 @@ use super::{
     interface::{Capability, Gift, ObjectRef},
     slow_reading::throttle_download,
 };
-use crate::harness::{
-    artifact::{Artifact, Verifier},
-    driver::Driver,
-    history::{ReferenceHistory, SentCall},
-    message::{Method, ObjectDescriptor, Request, TransferOutcome},
-    schedule::{CallShape, Transfer},
-    system::ObjectReference,
-    traffic::{self, OperationGroup},
+use crate::{
+    harness::{
+        artifact::{Artifact, Verifier},
+        driver::Driver,
+        history::{ReferenceHistory, SentCall},
+        message::{Method, ObjectDescriptor, Request, TransferOutcome},
+        schedule::{CallShape, Transfer},
+        system::ObjectReference,
+        traffic::{self, OperationGroup},
+    },
+    measure::{Phase, time_phase},
+    plan::Role,
 };
-use crate::plan::Role;
 
 pub type ScoredReference = traffic::ScoredReference<RecordedReference>;
 
@@ -116,7 +119,7 @@ impl ObjectReference for RecordedReference {
         let (history, timeout) = (self.history.clone(), self.history.driver.call_timeout());
         let (sent, request) = history.record_send(Method::Query, shape, timeout);
         let call = self.remote.query(request).timeout(timeout);
-        async move { history.record_end(sent, call.await.as_ref()) }
+        async move { history.record_end(sent, time_phase(Phase::Unknown, call).await.as_ref()) }
     }
 
     fn transfer_artifact(&self, Transfer { is_upload, byte_count }: Transfer) -> impl Future<Output = bool> + use<> {

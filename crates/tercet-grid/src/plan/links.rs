@@ -38,7 +38,6 @@ impl Plan {
     }
 
     /// Returns the index in `racks` of the rack of `node`.
-    #[allow(dead_code)]
     pub fn get_rack(&self, node: NodeIndex) -> Option<usize> {
         self.nodes[node as usize].rack.map(usize::from)
     }

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use serde::Serialize;
 
 use super::{
+    breakdown::{Breakdown, create_breakdowns},
     histogram::Histogram,
     metrics::Metrics,
     number::Number,
@@ -41,6 +42,8 @@ pub struct Report {
     pub limits: Vec<LimitResult>,
     pub metrics: BTreeMap<String, Number>,
     pub latencies: Vec<LatencyRow>,
+    /// Where the time went, by scope.
+    pub breakdowns: Vec<Breakdown>,
     pub faults: Vec<FaultRow>,
     pub probes: Vec<Probe>,
     /// What the history check covered.
@@ -132,6 +135,7 @@ impl Report {
             limits,
             metrics: metrics.values.iter().map(|(name, &value)| (name.clone(), Number(Some(value)))).collect(),
             latencies: summary.histograms.iter().filter_map(create_latency_row).collect(),
+            breakdowns: create_breakdowns(plan, summary),
             faults: plan.faults.iter().enumerate().map(create_fault_row).collect(),
             probes: summary.probes.clone(),
             checked: check.counts,
@@ -150,7 +154,7 @@ impl LatencyRow {
 }
 
 /// Returns `None` for the scopes that the charts and the table of faults present.
-fn format_scope(scope: Scope) -> Option<String> {
+pub fn format_scope(scope: Scope) -> Option<String> {
     Some(match scope {
         Scope::Base => "base".to_owned(),
         Scope::Affected => "affected".to_owned(),

@@ -32,6 +32,11 @@ impl Histogram {
         }
     }
 
+    /// Counts `count` operations that took no time.
+    pub fn record_zeros(&mut self, count: u64) {
+        *self.buckets.entry(0).or_default() += count;
+    }
+
     /// Adds the operations of `other`.
     pub fn merge(&mut self, other: &Self) {
         self.merge_with_precision(other, SIGNIFICANT_BITS);
@@ -57,6 +62,12 @@ impl Histogram {
         (count > 0).then(|| self.count_successes() as f64 / count as f64)
     }
 
+    /// Returns the mean of the successful operations in milliseconds, or `None` if there are none.
+    pub fn get_mean_ms(&self) -> Option<f64> {
+        let sum_us: f64 = self.buckets.iter().map(|(&bound_us, &count)| bound_us as f64 * count as f64).sum();
+        Some(self.count_successes()).filter(|&count| count > 0).map(|count| sum_us / 1e3 / count as f64)
+    }
+
     /// Returns the nearest-rank `quantile` in milliseconds, or `None` if there are no operations.
     pub fn get_quantile_ms(&self, quantile: f64) -> Option<f64> {
         let count = self.count_operations();
@@ -79,6 +90,14 @@ impl Histogram {
     }
 }
 
+impl FromIterator<Latency> for Histogram {
+    fn from_iter<I: IntoIterator<Item = Latency>>(latencies: I) -> Self {
+        let mut histogram = Self::default();
+        latencies.into_iter().for_each(|latency| histogram.record(latency));
+        histogram
+    }
+}
+
 fn round_up(value: u64, significant_bits: u32) -> u64 {
     let step = 1 << (u64::BITS - value.leading_zeros()).saturating_sub(significant_bits);
     value.checked_next_multiple_of(step).unwrap_or(u64::MAX)
@@ -89,9 +108,7 @@ mod tests {
     use super::*;
 
     fn create_histogram(latencies_us: impl Iterator<Item = u64>) -> Histogram {
-        let mut histogram = Histogram::default();
-        latencies_us.for_each(|latency_us| histogram.record(Some(Duration::from_micros(latency_us))));
-        histogram
+        latencies_us.map(|latency_us| Some(Duration::from_micros(latency_us))).collect()
     }
 
     #[test]

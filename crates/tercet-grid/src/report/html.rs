@@ -37,6 +37,11 @@ pub fn render_page(plan: &Plan, summary: &Summary, report: &Report) -> String {
                     }
                 }
                 (render_table(&report.create_limit_table()))
+                @for breakdown in &report.breakdowns {
+                    h2 { (breakdown.format_title()) }
+                    (breakdown.render_charts())
+                    @for table in breakdown.create_tables() { h3 { (table.title) } (render_cells(&table)) }
+                }
                 h2 { "Over time" }
                 p.note {
                     (report.latency_method) " The scored period starts at 0 s. Shaded periods are faults and stampedes. "
@@ -54,20 +59,22 @@ pub fn render_page(plan: &Plan, summary: &Summary, report: &Report) -> String {
 }
 
 fn render_table(table: &Table) -> Markup {
+    html! { @if !table.rows.is_empty() { h2 { (table.title) } (render_cells(table)) } }
+}
+
+fn render_cells(table: &Table) -> Markup {
     html! {
-        @if !table.rows.is_empty() {
-            h2 { (table.title) }
-            table {
-                tr { @for (column, cell) in table.header.iter().enumerate() { th.label[column < table.label_count] { (cell) } } }
-                @for row in &table.rows {
-                    tr {
-                        @for (column, cell) in row.iter().enumerate() {
-                            td.label[column < table.label_count].missed[cell == "MISSED"] { (cell) }
-                        }
+        table {
+            tr { @for (column, cell) in table.header.iter().enumerate() { th.label[column < table.label_count] { (cell) } } }
+            @for row in &table.rows {
+                tr {
+                    @for (column, cell) in row.iter().enumerate() {
+                        td.label[column < table.label_count].missed[cell == "MISSED"] { (cell) }
                     }
                 }
             }
         }
+        @for note in &table.notes { p.note { (note) } }
     }
 }
 

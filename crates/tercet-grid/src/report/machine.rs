@@ -1,11 +1,13 @@
 //! Reduces one machine's logs to the small files that the report needs.
 
-use std::{collections::BTreeSet, fs, path::Path};
+use std::{collections::BTreeSet, fs, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
 use rayon::prelude::*;
 
 use super::{
+    breakdown::Hardware,
     exposure::Exposure,
     process::score_process,
     score::Scorer,
@@ -13,7 +15,7 @@ use super::{
 };
 use crate::{
     fault::{Cause, LinkCounters, read_fault_log},
-    launch::{read_machine_record, read_samples},
+    launch::{read_machine_record, read_machine_samples, read_samples},
     layout::{COMPACT_HISTORY_FILE, HISTORY_DIRECTORY, SUMMARY_DIRECTORY, SUMMARY_FILE},
     measure,
     plan::{Manifest, Plan},
@@ -57,11 +59,19 @@ pub fn create_check_options(plan: &Plan) -> Result<tercet_check::Options> {
 
 fn create_summary(plan: &Plan, directory: &Path) -> Result<Summary> {
     let (machine, faults) = (read_machine_record(directory)?, read_fault_log(directory)?);
-    let mut summary = score_logs(&Exposure::new(plan, &faults)?, directory)?;
+    let median_us = machine.round_trips_us.iter().sorted().nth(machine.round_trips_us.len() / 2);
+    let round_trip = median_us.map_or(Duration::ZERO, |&micros| Duration::from_micros(micros.into()));
+    let hardware = Hardware { round_trip, core_rate: machine.core_rate };
+    let mut summary = score_logs(&Exposure::new(plan, &faults)?, hardware, directory)?;
     summary.process_count = machine.process_count;
-    summary.add_samples(plan, &read_samples(directory)?);
+    let (process_samples, machine_samples) = (read_samples(directory)?, read_machine_samples(directory)?);
+    summary.add_samples(plan, &process_samples);
+    summary.breakdown.add_process_samples(plan, &process_samples);
+    summary.breakdown.add_machine_times(plan, &machine_samples);
+    summary.breakdown.add_link_samples(plan, &machine_samples);
+    summary.breakdown.core_rates.extend(machine.core_rate.map(|rate| (plan.machine_index, rate)));
     for &duration_us in &machine.round_trips_us {
-        let round_trip = std::time::Duration::from_micros(duration_us.into());
+        let round_trip = Duration::from_micros(duration_us.into());
         summary.record_latency(Scope::Base, Quantity::RoundTrip, Some(round_trip));
     }
     for (&index, &count) in &machine.fault_effect_counts {
@@ -86,10 +96,10 @@ fn create_summary(plan: &Plan, directory: &Path) -> Result<Summary> {
     Ok(summary)
 }
 
-fn score_logs(exposure: &Exposure, directory: &Path) -> Result<Summary> {
+fn score_logs(exposure: &Exposure, hardware: Hardware, directory: &Path) -> Result<Summary> {
     let paths = measure::list_logs(directory)?;
     let score_log = |path: &Path| {
-        let mut scorer = Scorer::new(exposure);
+        let mut scorer = Scorer::new(exposure, hardware);
         let finished_node = score_process(&mut scorer, measure::read_log(path)?)?;
         anyhow::Ok((scorer.summary, BTreeSet::from_iter(finished_node)))
     };

@@ -6,6 +6,7 @@ use super::{
     histogram::Histogram,
     reclaim::measure_reclaim,
     recovery::{Disturbance, JobLimits, measure_recoveries},
+    stampede::StampedeRun,
     summary::{Counter, Quantity, Scope, Summary},
     usage::MIB,
 };
@@ -31,6 +32,7 @@ impl<'a> Metrics<'a> {
         metrics.add_base_metrics();
         metrics.add_rates();
         metrics.add_stampede_metrics();
+        metrics.add_transfer_metrics();
         metrics.add_link_metrics();
         metrics.add_probe_metrics();
         metrics.add_fault_metrics();
@@ -111,6 +113,27 @@ impl<'a> Metrics<'a> {
         self.set_value("stampede_memory_mib", find_worst(growths_mib, count, f64::max));
         self.set_value("resident_call_p99", get_p99_ms(summary.get_histogram(Scope::Residents, Quantity::Call)));
         self.set_value("resident_call_in_stampede_p99", find_worst(calls.filter_map(get_p99_ms), count, f64::max));
+    }
+
+    fn add_transfer_metrics(&mut self) {
+        let (plan, summary) = (self.plan, self.summary);
+        let artifacts = summary.breakdown.summarize_artifacts(Scope::Base);
+        self.set_value("artifact_slowdown_p50", artifacts.slowdown_p50.0);
+        self.set_value("artifact_slowdown_p99", artifacts.slowdown_p99.0);
+        let stampedes = (0..plan.stampedes.len()).map(|index| StampedeRun::new(plan, summary, index));
+        let find_highest =
+            |get_value: &dyn Fn(StampedeRun) -> Option<f64>| stampedes.clone().filter_map(get_value).reduce(f64::max);
+        for (suffix, quantile) in [("p50", 0.5), ("p99", 0.99), ("max", 1.0)] {
+            let ratio =
+                find_highest(&|stampede| Some(stampede.collect_copy_ratios()?.get_quantile_ms(quantile)? / 1e3));
+            self.set_value(format!("stampede_copy_ratio_{suffix}"), ratio);
+        }
+        self.set_value("stampede_shard_copies", find_highest(&|stampede| stampede.count_shard_copies()));
+        self.set_value("stampede_uplink_copies", find_highest(&|stampede| stampede.count_uplink_copies()));
+        self.set_value(
+            "stampede_link_use",
+            stampedes.filter_map(|stampede| stampede.measure_link_use()).reduce(f64::min),
+        );
     }
 
     fn add_link_metrics(&mut self) {

@@ -1,15 +1,17 @@
 //! Turns the logs of a run into metrics, a verdict and reports.
 //!
 //! Each machine scores its own measurement logs into a [`Summary`] (`machine`, `process`, `score`, `exposure`). The
-//! summaries are then merged, converted to metrics and judged (`metrics`, `verdict`), and presented (`document`,
-//! `terminal`, `html`).
+//! summaries are then merged, converted to metrics and judged (`metrics`, `breakdown`, `verdict`), and presented
+//! (`document`, `terminal`, `markdown`, `html`).
 
+mod breakdown;
 mod chart;
 mod document;
 mod exposure;
 mod histogram;
 mod html;
 mod machine;
+mod markdown;
 mod metrics;
 mod number;
 mod process;
@@ -18,6 +20,7 @@ mod recovery;
 mod score;
 mod stampede;
 mod summary;
+mod summary_file;
 mod table;
 mod terminal;
 mod usage;
@@ -37,8 +40,8 @@ use anyhow::{Context, Result, bail, ensure};
 use crate::{
     launch::read_machine_record,
     layout::{
-        COMPACT_HISTORY_FILE, HISTORY_DIRECTORY, HTML_REPORT_FILE, JSON_REPORT_FILE, MANIFEST_FILE, SUMMARY_DIRECTORY,
-        SUMMARY_FILE,
+        COMPACT_HISTORY_FILE, HISTORY_DIRECTORY, HTML_REPORT_FILE, JSON_REPORT_FILE, MANIFEST_FILE,
+        MARKDOWN_REPORT_FILE, SUMMARY_DIRECTORY, SUMMARY_FILE,
     },
     plan::Plan,
 };
@@ -76,12 +79,17 @@ pub fn write_report(directories: &[impl AsRef<Path>], output_directory: &Path) -
     let report = Report::new(&plan, &summary, check);
 
     fs::create_dir_all(output_directory).with_context(|| format!("cannot create {output_directory:?}"))?;
-    let [json_path, html_path] = [JSON_REPORT_FILE, HTML_REPORT_FILE].map(|name| output_directory.join(name));
-    let json = serde_json::to_string_pretty(&report)? + "\n";
-    for (path, text) in [(&json_path, json), (&html_path, html::render_page(&plan, &summary, &report))] {
+    let files = [
+        (JSON_REPORT_FILE, serde_json::to_string_pretty(&report)? + "\n"),
+        (MARKDOWN_REPORT_FILE, markdown::render_document(&plan, &report)),
+        (HTML_REPORT_FILE, html::render_page(&plan, &summary, &report)),
+    ];
+    let files = files.map(|(name, text)| (output_directory.join(name), text));
+    for (path, text) in &files {
         fs::write(path, text).with_context(|| format!("cannot write {path:?}"))?;
     }
-    writeln!(io::stdout(), "{report}\nReports: {json_path:?} and {html_path:?}")?;
+    let [json_path, markdown_path, html_path] = files.map(|(path, _)| path);
+    writeln!(io::stdout(), "{report}\nReports: {json_path:?}, {markdown_path:?} and {html_path:?}")?;
     Ok(report.verdict)
 }
 
@@ -107,7 +115,7 @@ fn merge_summaries(plan: &Plan, directories: &[&Path]) -> Result<(Summary, Vec<P
         }
         merged = merged.merge(summary);
     }
-    merged.score_stampede_jobs();
+    merged.score_stampede_jobs(plan);
     let missing: Vec<_> =
         (0..plan.machines.len()).filter(|index| !directories_by_machine.contains_key(index)).collect();
     if !missing.is_empty() {

@@ -1,12 +1,19 @@
 //! The form of a figure in JSON and in text.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use serde::{Serialize, Serializer};
 
 /// A figure that may be infinite, or not measured.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Number(pub Option<f64>);
+
+impl Number {
+    /// Returns `duration` in milliseconds.
+    pub fn from_duration(duration: Option<Duration>) -> Self {
+        Self(duration.map(|duration| duration.as_secs_f64() * 1e3))
+    }
+}
 
 /// JSON has no infinity, so the largest finite number stands for it.
 impl Serialize for Number {

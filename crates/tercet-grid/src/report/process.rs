@@ -5,16 +5,19 @@ use std::{collections::HashMap, time::Duration};
 use anyhow::{Context, Result};
 
 use super::{
+    breakdown::{SchedulerTimes, TimedJob, list_job_phases},
     histogram::Latency,
     reclaim::Holdings,
     recovery::record_recovery_job,
     score::{Operation, Scorer},
-    stampede::StampedeJob,
+    stampede::{StampedeJob, StampedeTransfer},
     summary::{Counter, Quantity, Scope},
 };
 use crate::{
     fault::Cause,
-    measure::{AssignmentOutcome, AssignmentStart, Class, Gauges, Record, ReferenceStart},
+    measure::{
+        ArtifactDetails, AssignmentOutcome, AssignmentStart, Class, Gauges, JobTiming, ReadyJob, Record, ReferenceStart,
+    },
     plan::NodeIndex,
 };
 
@@ -43,7 +46,7 @@ struct Process<'a, 'b> {
     assignments: PendingOperations<Assignment>,
     references: Vec<Reference>,
     bursts: PendingOperations<Work>,
-    artifacts: PendingOperations<Work>,
+    artifacts: PendingOperations<(Work, Option<ArtifactDetails>)>,
     holdings: Holdings,
     previous_totals: Totals,
     /// Handoffs since `previous_totals`.
@@ -138,11 +141,15 @@ impl<'a, 'b> Process<'a, 'b> {
                 self.score_call(burst, burst.scheduled + Duration::from_micros(elapsed_us), latency)?;
             }
             Record::Artifact { reference, bytes, scheduled } => {
-                self.artifacts.insert(Work { reference, scheduled, amount: bytes });
+                self.artifacts.insert((Work { reference, scheduled, amount: bytes }, None));
+            }
+            Record::ArtifactDetails { artifact: id, details } => {
+                let (artifact, _) = self.artifacts.remove(id)?;
+                self.artifacts.operations.insert(id, (artifact, Some(details)));
             }
             Record::ArtifactEnd { artifact, is_success, time } => {
-                let artifact = self.artifacts.remove(artifact)?;
-                self.score_artifact(artifact, time, is_success)?;
+                let (artifact, details) = self.artifacts.remove(artifact)?;
+                self.score_artifact(artifact, details, time, is_success)?;
             }
             Record::Object { object, host, event, time } => {
                 self.holdings.apply_event(&mut self.scorer.summary, (host, object), event, time);
@@ -183,8 +190,8 @@ impl<'a, 'b> Process<'a, 'b> {
         for burst in self.bursts.take_all() {
             (0..burst.amount).try_for_each(|_| self.score_call(burst, burst.scheduled + deadline, None))?;
         }
-        for artifact in self.artifacts.take_all() {
-            self.score_artifact(artifact, kill_time.unwrap_or(artifact.scheduled + deadline), false)?;
+        for (artifact, details) in self.artifacts.take_all() {
+            self.score_artifact(artifact, details, kill_time.unwrap_or(artifact.scheduled + deadline), false)?;
         }
         self.holdings.end_process(&mut self.scorer.summary, kill_time);
         Ok(())
@@ -199,15 +206,16 @@ impl<'a, 'b> Process<'a, 'b> {
     fn score_assignment(&mut self, assignment: Assignment, outcome: AssignmentOutcome, end: Duration) {
         let AssignmentStart { class, scheduled, worker, hosts } = assignment.start;
         let (exposure, life) = (self.scorer.exposure, scheduled..end);
+        let has_same_clock = exposure.plan.get_machine(worker) == exposure.plan.get_machine(self.node);
         let [first_result, all_ready] = match outcome {
-            AssignmentOutcome::Ready(timing) => {
+            AssignmentOutcome::Ready(ReadyJob { timing: JobTiming { times, .. }, .. })
+            | AssignmentOutcome::ReadyWithoutPhases(times) => {
                 // Another machine's clock is used only for intervals. Taking the reply to arrive at the instant at
                 // which it was sent adds its transit time to the latency, so the result is an upper bound.
-                let has_same_clock = exposure.plan.get_machine(worker) == exposure.plan.get_machine(self.node);
-                let reply_time = if has_same_clock { timing.replied } else { end };
+                let reply_time = if has_same_clock { times.replied } else { end };
                 let measure_latency =
-                    |time: Duration| Some((reply_time + time).saturating_sub(timing.replied + scheduled));
-                [timing.first_result, timing.all_ready].map(measure_latency)
+                    |time: Duration| Some((reply_time + time).saturating_sub(times.replied + scheduled));
+                [times.first_result, times.all_ready].map(measure_latency)
             }
             AssignmentOutcome::Failed | AssignmentOutcome::Unanswered => [None, None],
         };
@@ -215,9 +223,18 @@ impl<'a, 'b> Process<'a, 'b> {
         let operation = Operation { class, scheduled, is_affected: exposure.is_affected(&nodes, &life) };
         self.scorer.score_operation(operation, Quantity::FirstResult, first_result);
         self.scorer.score_operation(operation, Quantity::AllReady, all_ready);
-        let part =
-            StampedeJob { first_result: Some(first_result), transfers: Vec::new(), is_affected: operation.is_affected };
-        self.scorer.summary.record_stampede_job(class, worker, part);
+        if let (AssignmentOutcome::Ready(job), Some(latency)) = (&outcome, all_ready) {
+            let times = SchedulerTimes { scheduled, start: assignment.send_time, reply_arrival: end };
+            let (phases, slowest_host) = (list_job_phases(&times, job, has_same_clock), job.timing.slowest_host);
+            self.scorer
+                .score_job_phases(operation, TimedJob { latency, phases, scheduler: self.node, worker, slowest_host });
+        }
+        if let Class::Stampede(index) = class {
+            let offset = scheduled.saturating_sub(exposure.plan.stampedes[index as usize].start);
+            let (first_result, is_affected) = (Some(first_result), operation.is_affected);
+            let part = StampedeJob { offset, first_result, transfers: Vec::new(), is_affected };
+            self.scorer.summary.record_stampede_job(index, worker, part);
+        }
         if matches!(outcome, AssignmentOutcome::Unanswered) {
             // The worker, which scores its own handoffs, may never have received these.
             hosts.iter().for_each(|_| self.scorer.score_operation(operation, Quantity::Handoff, None));
@@ -270,13 +287,27 @@ impl<'a, 'b> Process<'a, 'b> {
         Ok(())
     }
 
-    fn score_artifact(&mut self, artifact: Work, end: Duration, is_success: bool) -> Result<()> {
-        let operation =
-            self.classify_work(self.get_reference(artifact.reference)?, artifact.scheduled, end, is_success);
+    fn score_artifact(
+        &mut self,
+        artifact: Work,
+        details: Option<ArtifactDetails>,
+        end: Duration,
+        is_success: bool,
+    ) -> Result<()> {
+        let reference = self.get_reference(artifact.reference)?;
+        let (operation, host) =
+            (self.classify_work(reference, artifact.scheduled, end, is_success), reference.start.host);
         let latency = is_success.then(|| end.saturating_sub(artifact.scheduled));
         self.scorer.score_operation(operation, Quantity::Artifact, latency);
-        let part = StampedeJob { first_result: None, transfers: vec![latency], is_affected: operation.is_affected };
-        self.scorer.summary.record_stampede_job(operation.class, self.node, part);
+        self.scorer.score_artifact_phases(operation, [self.node, host], artifact.amount, latency, details.as_ref());
+        if let Class::Stampede(index) = operation.class {
+            let (is_upload, progress_ms) =
+                details.map(|details| (details.is_upload, details.recording.progress_ms)).unzip();
+            let progress_ms = progress_ms.unwrap_or_default();
+            let transfers = vec![StampedeTransfer { latency, byte_count: artifact.amount, is_upload, progress_ms }];
+            let part = StampedeJob { transfers, is_affected: operation.is_affected, ..StampedeJob::default() };
+            self.scorer.summary.record_stampede_job(index, self.node, part);
+        }
         self.scorer.add_count(end, Counter::ArtifactBytes, if is_success { artifact.amount } else { 0 });
         Ok(())
     }

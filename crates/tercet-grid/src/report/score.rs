@@ -3,11 +3,15 @@
 use std::{ops::Range, time::Duration};
 
 use super::{
+    breakdown::{Hardware, Subject, TimedJob, list_artifact_phases},
     exposure::Exposure,
     histogram::Latency,
     summary::{Counter, Quantity, Scope, Summary},
 };
-use crate::measure::Class;
+use crate::{
+    measure::{ArtifactDetails, Class},
+    plan::NodeIndex,
+};
 
 /// An operation that has ended, or is known never to end.
 #[derive(Clone, Copy)]
@@ -20,16 +24,17 @@ pub struct Operation {
 /// Adds operations to a summary.
 pub struct Scorer<'a> {
     pub exposure: &'a Exposure<'a>,
+    pub hardware: Hardware,
     pub summary: Summary,
     pub scored_range: Range<Duration>,
     pub overloads: Vec<Range<Duration>>,
 }
 
 impl<'a> Scorer<'a> {
-    pub fn new(exposure: &'a Exposure<'a>) -> Self {
+    pub fn new(exposure: &'a Exposure<'a>, hardware: Hardware) -> Self {
         let workload = &exposure.plan.workload;
         let (scored_range, overloads) = (workload.get_scored_range(), workload.list_overloads());
-        Self { exposure, summary: Summary::default(), scored_range, overloads }
+        Self { exposure, hardware, summary: Summary::default(), scored_range, overloads }
     }
 
     /// Records `latency` in every scope to which `operation` belongs.
@@ -76,11 +81,51 @@ impl<'a> Scorer<'a> {
         }
     }
 
+    /// Adds a successful job to the breakdown.
+    pub fn score_job_phases(&mut self, operation: Operation, job: TimedJob) {
+        let Some(scope) = self.find_breakdown_scope(operation) else { return };
+        let (plan, breakdown) = (self.exposure.plan, &mut self.summary.breakdown);
+        breakdown.record_phases(scope, Subject::Job, job.latency, &job.phases);
+        if let Scope::Stampede(index) = scope {
+            breakdown.record_completions(
+                scope,
+                operation.scheduled.saturating_sub(plan.stampedes[index].start),
+                &job.phases,
+            );
+        }
+        breakdown.slow_jobs.entry(scope).or_default().record_job(plan, job);
+    }
+
+    /// Adds an artifact of `byte_count` bytes between `nodes` to the breakdown.
+    pub fn score_artifact_phases(
+        &mut self,
+        operation: Operation,
+        nodes: [NodeIndex; 2],
+        byte_count: u64,
+        latency: Latency,
+        details: Option<&ArtifactDetails>,
+    ) {
+        let Some(scope) = self.find_breakdown_scope(operation) else { return };
+        if let Some(limit) = self.hardware.compute_artifact_limit(self.exposure.plan, nodes, byte_count) {
+            self.summary.breakdown.record_slowdown(scope, byte_count, latency, limit);
+        }
+        if let (Some(latency), Some(details)) = (latency, details) {
+            let subject = if details.is_upload { Subject::Upload } else { Subject::Download };
+            let phases = list_artifact_phases(&details.recording.phases, latency);
+            self.summary.breakdown.record_phases(scope, subject, latency, &phases);
+        }
+    }
+
     /// Adds `count` to `counter` if `time` is in the scored period.
     pub fn add_count(&mut self, time: Duration, counter: Counter, count: u64) {
         if self.scored_range.contains(&time) {
             self.summary.add_count(counter, count);
         }
+    }
+
+    fn find_breakdown_scope(&self, operation: Operation) -> Option<Scope> {
+        let scope = self.find_main_scope(operation).filter(|_| self.scored_range.contains(&operation.scheduled));
+        scope.filter(|scope| matches!(scope, Scope::Base | Scope::Affected | Scope::Stampede(_)))
     }
 
     /// Returns `None` during an overload and its recovery time, which are scored only by step.

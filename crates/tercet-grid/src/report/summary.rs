@@ -1,11 +1,11 @@
 //! The scored measurements of some processes. Summaries merge, so each machine of a fleet hands in only its own.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    breakdown::BreakdownData,
     histogram::{Histogram, Latency},
     reclaim::ObjectLife,
     recovery::{Disturbance, RecoveryJob},
@@ -14,12 +14,11 @@ use super::{
 };
 use crate::{
     measure::Probe,
-    plan::{NodeIndex, Plan, Role},
+    plan::{NodeIndex, Role},
 };
 
 /// The most messages of each kind that a summary keeps.
 const MAX_MESSAGES: usize = 100;
-const FORMAT_VERSION: u32 = 3;
 
 /// What a histogram measures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -117,24 +116,7 @@ pub struct Summary {
     /// Wrong answers and unexpected exits.
     pub violations: Vec<String>,
     pub void_reasons: Vec<String>,
-}
-
-/// Identifies the run and the machine of a summary file.
-#[derive(PartialEq, Serialize, Deserialize)]
-struct Header {
-    format_version: u32,
-    seed: u64,
-    start_at: Option<u64>,
-    machine_index: usize,
-    /// The workload, its scale and the baseline, as JSON.
-    settings: String,
-}
-
-impl Header {
-    fn new(plan: &Plan, machine_index: usize) -> Self {
-        let settings = serde_json::json!([plan.workload, plan.scale, plan.baseline]).to_string();
-        Self { format_version: FORMAT_VERSION, seed: plan.seed, start_at: plan.start_at, machine_index, settings }
-    }
+    pub breakdown: BreakdownData,
 }
 
 impl Summary {
@@ -164,6 +146,7 @@ impl Summary {
         merge_maps(&mut self.recovery_jobs, other.recovery_jobs, Extend::extend);
         merge_maps(&mut self.objects, other.objects, ObjectLife::merge);
         self.stampede_growth_bytes.extend(other.stampede_growth_bytes);
+        self.breakdown.merge(other.breakdown);
         self.probes.extend(other.probes);
         for (target, source) in [(&mut self.violations, other.violations), (&mut self.void_reasons, other.void_reasons)]
         {
@@ -172,35 +155,9 @@ impl Summary {
         }
         self
     }
-
-    /// Writes the summary of this machine of `plan` to `path`.
-    pub fn save(&self, path: &Path, plan: &Plan) -> Result<()> {
-        let bytes = postcard::to_vec(&(Header::new(plan, plan.machine_index), self))?;
-        fs::write(path, bytes).with_context(|| format!("cannot write {path:?}"))
-    }
-
-    /// Reads the summary of a machine of `plan`, and returns it with the machine's index.
-    pub fn load(path: &Path, plan: &Plan) -> Result<(usize, Self)> {
-        let read_file = || {
-            let bytes = fs::read(path)?;
-            let (version, _) = postcard::take_from_bytes::<u32>(&bytes)?;
-            ensure!(
-                version == FORMAT_VERSION,
-                "it has format version {version}, not {FORMAT_VERSION}; use the tercet-grid that wrote it, or remove \
-                 its directory to score the run's logs again"
-            );
-            let (header, body) = postcard::take_from_bytes::<Header>(&bytes)?;
-            ensure!(
-                header == Header::new(plan, header.machine_index) && header.machine_index < plan.machines.len(),
-                "it belongs to another run, workload or baseline"
-            );
-            Ok((header.machine_index, postcard::from_bytes(body)?))
-        };
-        read_file().with_context(|| format!("cannot read {path:?}"))
-    }
 }
 
-fn merge_maps<K: Ord, V: Default>(target: &mut BTreeMap<K, V>, source: BTreeMap<K, V>, merge: impl Fn(&mut V, V)) {
+pub fn merge_maps<K: Ord, V: Default>(target: &mut BTreeMap<K, V>, source: BTreeMap<K, V>, merge: impl Fn(&mut V, V)) {
     for (key, value) in source {
         merge(target.entry(key).or_default(), value);
     }

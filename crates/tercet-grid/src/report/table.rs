@@ -1,18 +1,36 @@
-//! The tables and sentences that the terminal summary and the HTML report share.
+//! The tables and sentences that the terminal summary and the Markdown and HTML reports share.
 
 use super::{document::Report, number::Number};
 
 /// Cells of text. The first `label_count` columns are labels; the others are figures.
 pub struct Table {
-    pub title: &'static str,
+    pub title: String,
     pub header: &'static [&'static str],
     pub label_count: usize,
     pub rows: Vec<Vec<String>>,
+    /// Sentences that follow the table.
+    pub notes: Vec<String>,
+}
+
+impl Table {
+    pub fn new(
+        title: impl Into<String>,
+        header: &'static [&'static str],
+        label_count: usize,
+        rows: impl Iterator<Item = Vec<String>>,
+    ) -> Self {
+        Self { title: title.into(), header, label_count, rows: rows.collect(), notes: Vec::new() }
+    }
+
+    pub fn with_notes(self, notes: impl IntoIterator<Item = String>) -> Self {
+        Self { notes: notes.into_iter().collect(), ..self }
+    }
 }
 
 macro_rules! format_row {
     ($($cell:expr),* $(,)?) => { vec![$($cell.to_string()),*] };
 }
+pub(super) use format_row;
 
 impl Report {
     /// Describes the size of the run and the rates that it achieved.
@@ -30,7 +48,7 @@ impl Report {
             let bound = format!("{} {}", limit.comparison, limit.limit);
             format_row![limit.metric, limit.value, bound, if limit.passed { "ok" } else { "MISSED" }]
         });
-        Table { title: "Limits", header: &["metric", "value", "limit", "result"], label_count: 1, rows: rows.collect() }
+        Table::new("Limits", &["metric", "value", "limit", "result"], 1, rows)
     }
 
     pub fn create_latency_table(&self) -> Table {
@@ -48,7 +66,7 @@ impl Report {
             ]
         });
         let header = &["scope", "quantity", "count", "failed", "p50", "p90", "p99", "p99.9", "max"];
-        Table { title: "Latencies (ms)", header, label_count: 2, rows: rows.collect() }
+        Table::new("Latencies (ms)", header, 2, rows)
     }
 
     pub fn create_fault_table(&self) -> Table {
@@ -80,7 +98,7 @@ impl Report {
             "reissue_ready_p99",
             "recovery_s",
         ];
-        Table { title: "Faults", header, label_count: 1, rows: rows.collect() }
+        Table::new("Faults", header, 1, rows)
     }
 
     pub fn create_role_table(&self) -> Table {
@@ -95,12 +113,12 @@ impl Report {
             ]
         });
         let header = &["role", "cores (sum)", "memory MiB (max)", "TCP connections (max)", "dropped datagrams"];
-        Table { title: "Resources", header, label_count: 1, rows: rows.collect() }
+        Table::new("Resources", header, 1, rows)
     }
 
     pub fn create_metric_table(&self) -> Table {
         let rows = self.metrics.iter().map(|(name, value)| format_row![name, value]);
-        Table { title: "All metrics", header: &["metric", "value"], label_count: 1, rows: rows.collect() }
+        Table::new("All metrics", &["metric", "value"], 1, rows)
     }
 }
 

@@ -14,6 +14,13 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "Workload {:?}. {}", self.workload, self.describe_run())?;
         writeln!(formatter, "{}\n", describe_check(&self.checked))?;
+        for breakdown in &self.breakdowns {
+            writeln!(formatter, "== {}\n", breakdown.format_title())?;
+            breakdown.create_tables().iter().try_for_each(|table| writeln!(formatter, "{table}"))?;
+        }
+        if !self.breakdowns.is_empty() {
+            writeln!(formatter, "== The whole run\n")?;
+        }
         let tables = [
             self.create_latency_table(),
             self.create_role_table(),
@@ -51,6 +58,6 @@ impl fmt::Display for Table {
             }
             writeln!(formatter)?;
         }
-        Ok(())
+        self.notes.iter().try_for_each(|note| writeln!(formatter, "  {note}"))
     }
 }

@@ -1,12 +1,15 @@
 //! Scores synthetic logs of the smoke workload: schedulers 0 and 1, shards 2 to 5, workers from 6. It is scored from
 //! run time 1 s, and its fault lasts from 6 s to 8 s.
 
+mod phases;
+mod transfers;
+
 use std::time::Duration;
 
 use super::{exposure::Exposure, process::score_process, score::Scorer, *};
 use crate::{
     fault::{Cause, FaultRecord},
-    measure::{AssignmentOutcome, AssignmentStart, Class, JobTiming, ObjectEvent, Record, ReferenceStart},
+    measure::{AssignmentOutcome, AssignmentStart, Class, JobTimes, ObjectEvent, Record, ReferenceStart},
     plan::{
         NodeIndex,
         tests::{plan_fleet, plan_smoke},
@@ -34,13 +37,13 @@ fn summarize_logs(plan: &Plan, logs: Vec<(NodeIndex, Vec<Record>)>) -> Summary {
     }));
     let exposure = Exposure::new(plan, &faults).unwrap();
     let summarize_log = |(node, records)| {
-        let mut scorer = Scorer::new(&exposure);
+        let mut scorer = Scorer::new(&exposure, breakdown::Hardware::default());
         let (start, finish) = (Record::Start { node, time: Duration::ZERO }, Record::Finish { time: Duration::MAX });
         score_process(&mut scorer, [vec![start], records, vec![finish]].concat()).unwrap();
         scorer.summary
     };
     let mut summary = logs.into_iter().map(summarize_log).fold(Summary::default(), Summary::merge);
-    summary.score_stampede_jobs();
+    summary.score_stampede_jobs(plan);
     summary
 }
 
@@ -91,7 +94,8 @@ fn create_job_log(
 
 fn create_ready_outcome(origin: Duration) -> AssignmentOutcome {
     let [first_result, all_ready, replied] = [40, 60, 70].map(|micros| origin + Duration::from_micros(micros));
-    AssignmentOutcome::Ready(JobTiming { first_result, all_ready, replied })
+    let times = JobTimes { first_result, all_ready, replied };
+    AssignmentOutcome::ReadyWithoutPhases(times)
 }
 
 #[test]
@@ -263,5 +267,6 @@ fn workload_text_is_escaped() {
     let report = judge_logs(&plan, Vec::new());
     let page = html::render_page(&plan, &Summary::default(), &report);
     assert!(page.contains("&lt;script&gt;") && !page.contains("<script>"));
+    assert!(markdown::render_document(&plan, &report).starts_with("# \\<script\\>\u{fffd}\\[2J on Tercet"));
     assert!(!report.to_string().contains('\u{1b}'));
 }

@@ -30,6 +30,7 @@ use super::{
 };
 use crate::{
     harness::driver::Driver,
+    measure::{Phase, time_phase},
     plan::{NodeIndex, Role},
     workload::Baseline,
 };
@@ -62,7 +63,7 @@ impl Grpc {
             }
             connection.clone()
         };
-        connection.get_or_try_init(|| Box::pin(self.dial(peer))).await.cloned()
+        time_phase(Phase::Handshake, connection.get_or_try_init(|| Box::pin(self.dial(peer)))).await.cloned()
     }
 
     async fn dial(&self, peer: NodeIndex) -> Result<http2::SendRequest<Body>> {

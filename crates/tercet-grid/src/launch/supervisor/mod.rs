@@ -25,6 +25,7 @@ use super::{
     children::{Child, Children},
     clock::read_monotonic_ns,
     control::{Command, NodeEvent, Notification, Phase},
+    core_rate::measure_core_rate,
     round_trip,
     sampler::Sampler,
 };
@@ -90,7 +91,13 @@ impl<'a> Supervisor<'a> {
 
     pub fn run(mut self) -> Result<()> {
         let clock = self.start_run()?;
-        let sampler = Sampler::start(Arc::clone(self.plan), self.directory, self.children.table.clone(), clock)?;
+        let sampler = Sampler::start(
+            Arc::clone(self.plan),
+            self.directory,
+            self.children.table.clone(),
+            &self.network.get_link_reader(),
+            clock,
+        )?;
         let workload = &self.plan.workload;
         self.run_until(clock.to_instant(workload.get_scored_range().end), |_| false)?;
         // Nodes of other machines may still need the local ones, so only a run on one machine ends its drain early.
@@ -103,6 +110,7 @@ impl<'a> Supervisor<'a> {
         self.stop_nodes(|role| role != Role::Shard)?;
         self.stop_nodes(|role| role == Role::Shard)?;
         self.warn_of_untriggered_faults()?;
+        self.record.core_rate = Some(measure_core_rate().context("cannot measure a core's rate over loopback")?);
         self.record.complete_run(self.directory)
     }
 

@@ -114,7 +114,7 @@ impl Scheduler {
                 drain_flags: Vec::new(),
             }
         });
-        meter.end_assignment(token, attempt.outcome);
+        meter.end_assignment(token, attempt.outcome.clone());
         if matches!(attempt.outcome, AssignmentOutcome::Ready(_)) {
             self.driver.process.trigger_kill_giver(Trigger::AfterComplete);
         }
@@ -164,6 +164,7 @@ impl Scheduler {
         let gifts =
             self.prepare_gifts(assignment, &planned_gifts, &worker, &mut rng, is_revocable.then_some(&mut revocations));
         let gifts = gifts::adapt_to_recipient(driver, gifts, assignment.worker).await?;
+        let send_time = driver.now();
         let call = worker.service.with_timeout(driver.call_timeout()).assign(job, gifts);
         driver.trigger_kill_after_send().await;
         let drain_flags = planned_gifts.into_iter().map(|gift| gift.connection.has_drained.clone()).collect();
@@ -173,7 +174,7 @@ impl Scheduler {
             replaceable_worker: replaceable_worker.clone(),
         });
         let outcome = match (WorkerCall { call, replaceable_worker }).wait_for_result().await {
-            Ok(timing) => timing.map_or(AssignmentOutcome::Failed, AssignmentOutcome::Ready),
+            Ok(timing) => AssignmentOutcome::from_reply(send_time, timing),
             Err(error) => {
                 driver.log(format_args!("an assignment to node {} failed: {error}", assignment.worker));
                 return Ok(Attempt {
@@ -247,6 +248,6 @@ impl Attempt {
     /// Waits until the job has ended or failed. Returns whether it succeeded.
     pub async fn wait_for_completion(&mut self) -> bool {
         let completion = OptionFuture::from(self.completion.take().map(WorkerCall::wait_for_result)).await;
-        matches!((self.outcome, completion), (AssignmentOutcome::Ready(_), Some(Ok(true))))
+        matches!((&self.outcome, completion), (AssignmentOutcome::Ready(_), Some(Ok(true))))
     }
 }

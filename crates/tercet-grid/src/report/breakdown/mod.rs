@@ -1,0 +1,122 @@
+//! Where the time of a run went: for the base jobs, and for each stampede.
+//!
+//! Each machine reduces its logs and samples to [`BreakdownData`]. The merged data gives one [`Breakdown`] for each
+//! scope, which `tables` and `chart` present.
+
+mod artifacts;
+mod chart;
+mod data;
+mod limit;
+mod links;
+mod phases;
+mod slow_jobs;
+mod tables;
+mod time_shares;
+mod timeline;
+
+use std::{ops::Range, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    document::format_scope,
+    histogram::Histogram,
+    stampede::StampedeRun,
+    summary::{Quantity, Scope, Summary},
+};
+use crate::plan::{NodeIndex, Plan};
+pub use artifacts::{Hardware, find_slower_rate};
+pub use data::{BreakdownData, Measure, Subject};
+pub use phases::{SchedulerTimes, list_artifact_phases, list_job_phases};
+pub use slow_jobs::TimedJob;
+
+/// The shortest period over which shares are computed. It is the sampler's shortest interval.
+const MIN_PERIOD: Duration = Duration::from_millis(100);
+
+/// Where the time of one scope went.
+#[derive(Debug, Serialize)]
+pub struct Breakdown {
+    pub scope: String,
+    pub job_count: u64,
+    /// Failed jobs count in `limits` and `completions`, but have no phases.
+    pub failed_job_count: u64,
+    /// The period of `time_shares` and `links`, in seconds from the start of the scored period.
+    pub period_s: [f64; 2],
+    pub limits: Vec<limit::LimitRow>,
+    pub completions: Vec<limit::CompletionRow>,
+    pub phases: Vec<phases::PhaseRow>,
+    pub artifacts: Vec<artifacts::ArtifactRow>,
+    pub artifact_limit_method: String,
+    pub time_shares: Vec<time_shares::TimeShareRow>,
+    pub links: Vec<links::LinkRow>,
+    pub slow_jobs: Vec<slow_jobs::SlowJobRow>,
+}
+
+/// A node or a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Location {
+    Node(NodeIndex),
+    Machine(usize),
+}
+
+impl Location {
+    fn format_name(self, plan: &Plan) -> String {
+        match self {
+            Self::Node(node) => format!("{}-{node}", plan.get_role(node)),
+            Self::Machine(machine) => format!("machine {machine}"),
+        }
+    }
+}
+
+/// The input of one [`Breakdown`].
+struct Context<'a> {
+    plan: &'a Plan,
+    summary: &'a Summary,
+    data: &'a BreakdownData,
+    scope: Scope,
+    stampede: Option<StampedeRun<'a>>,
+    period: Range<Duration>,
+}
+
+/// Returns the breakdown of the base jobs, the affected ones and each stampede, where they have jobs.
+pub fn create_breakdowns(plan: &Plan, summary: &Summary) -> Vec<Breakdown> {
+    let stampedes =
+        (0..plan.stampedes.len()).map(|index| (Scope::Stampede(index), Some(StampedeRun::new(plan, summary, index))));
+    let contexts =
+        [(Scope::Base, None), (Scope::Affected, None)].into_iter().chain(stampedes).map(|(scope, stampede)| {
+            let period = stampede.as_ref().map_or(plan.workload.get_scored_range(), StampedeRun::find_busy_period);
+            let period = period.start..period.end.max(period.start + MIN_PERIOD);
+            Context { plan, summary, data: &summary.breakdown, scope, stampede, period }
+        });
+    contexts.map(|context| context.create_breakdown()).filter(|breakdown| breakdown.job_count > 0).collect()
+}
+
+impl Context<'_> {
+    fn create_breakdown(&self) -> Breakdown {
+        let jobs = self.summary.get_histogram(self.scope, Quantity::AllReady);
+        // Affected jobs have the machines and the period of the base jobs.
+        let has_own_period = self.scope != Scope::Affected;
+        Breakdown {
+            scope: format_scope(self.scope).unwrap_or_default(),
+            job_count: jobs.count_operations(),
+            failed_job_count: jobs.count_operations() - jobs.count_successes(),
+            period_s: [self.period.start, self.period.end].map(|time| time.as_secs_f64() - self.plan.workload.warmup_s),
+            limits: self.create_limit_rows(),
+            completions: self.create_completion_rows(),
+            phases: self.create_phase_rows(),
+            artifacts: self.create_artifact_rows(),
+            artifact_limit_method: self.describe_artifact_limit(),
+            time_shares: if has_own_period { self.create_time_share_rows() } else { Vec::new() },
+            links: if has_own_period { self.create_link_rows() } else { Vec::new() },
+            slow_jobs: self.create_slow_job_rows(),
+        }
+    }
+
+    fn get_histogram(&self, measure: Measure) -> &Histogram {
+        self.data.get_histogram(self.scope, measure)
+    }
+
+    fn get_period_s(&self) -> f64 {
+        (self.period.end - self.period.start).as_secs_f64()
+    }
+}

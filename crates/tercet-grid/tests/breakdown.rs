@@ -1,0 +1,71 @@
+//! Delays one phase of real processes, and looks for the delay in the report.
+
+use std::{fs, process::Command};
+
+use serde_json::Value;
+
+const SMOKE_WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
+const TINY_GRID: [&str; 7] = [
+    "scale.one_machine={ seed = 1, workers = 4, shards = 2, schedulers = 1, \
+     handoffs_per_min = 3000, calls_per_s = 100, artifacts_per_s = 20 }",
+    "duration_s=3",
+    "jobs.fresh_object_share=0",
+    "jobs.duration_s={ fixed = 0.5 }",
+    "artifacts.bytes={ fixed = 1000000 }",
+    "fault=[]",
+    "pass={}",
+];
+
+/// Runs the tiny grid, and returns the breakdown of `scope`.
+fn run_grid(options: &[&str], scope: &str) -> Value {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tercet-grid"));
+    command.args(["run", SMOKE_WORKLOAD, "--output"]).arg(directory.path());
+    let output = command.args(TINY_GRID.iter().flat_map(|entry| ["--set", entry])).args(options).output().unwrap();
+    let report = fs::read(directory.path().join("report.json")).unwrap_or_else(|_| panic!("no report: {output:?}"));
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    let markdown = fs::read_to_string(directory.path().join("report.md")).unwrap();
+    assert!(markdown.contains(&format!("## Where the time goes: {scope}")), "{markdown}");
+    report["breakdowns"].as_array().unwrap().iter().find(|breakdown| breakdown["scope"] == scope).unwrap().clone()
+}
+
+/// Returns the name and the mean milliseconds of each phase of `subject`.
+fn list_phases<'a>(breakdown: &'a Value, subject: &str) -> Vec<(&'a str, f64)> {
+    let rows = breakdown["phases"].as_array().unwrap().iter().filter(|row| row["subject"] == subject);
+    rows.filter_map(|row| Some((row["phase"].as_str()?, row["mean_ms"].as_f64()?))).collect()
+}
+
+/// Asserts that `expected_phase` took at least `min_mean_ms`, and every other phase less than half as long.
+fn assert_only_phase_delayed(breakdown: &Value, subject: &str, expected_phase: &str, min_mean_ms: f64) {
+    let phases = list_phases(breakdown, subject);
+    let (delayed, others): (Vec<_>, Vec<_>) = phases.iter().partition(|(phase, _)| *phase == expected_phase);
+    let delayed_ms = delayed.first().map_or(0.0, |&&(_, mean_ms)| mean_ms);
+    assert!(delayed_ms >= min_mean_ms && others.iter().all(|(_, mean_ms)| *mean_ms < delayed_ms / 2.0), "{phases:?}");
+}
+
+#[test]
+fn pause_of_a_role_appears_in_its_phase_and_in_no_other() {
+    for (target, expected_phase) in [("schedulers", "lateness"), ("workers", "delivery")] {
+        let fault = format!("fault=[{{ at_s = 1, kind = 'pause', target = '{target}', share = 1, length_s = 1.5 }}]");
+        let breakdown = run_grid(&["--set", &fault], "affected");
+        assert_only_phase_delayed(&breakdown, "job", expected_phase, 200.0);
+        assert_eq!(breakdown["slow_jobs"][0]["phase"], expected_phase);
+    }
+}
+
+#[test]
+fn baselines_report_their_phases_and_the_shares_of_time() {
+    for baseline in ["--plain-sockets", "--grpc"] {
+        let breakdown = run_grid(&[baseline], "base");
+        for (subject, expected_phases) in [
+            ("job", &["lateness", "delivery", "network", "handler", "reply"][..]),
+            ("download", &["reader", "transfer"]),
+            ("upload", &["source", "transfer"]),
+        ] {
+            let phases: Vec<_> = list_phases(&breakdown, subject).into_iter().map(|(phase, _)| phase).collect();
+            assert!(expected_phases.iter().all(|phase| phases.contains(phase)), "{baseline} {subject}: {phases:?}");
+        }
+        let machine = breakdown["time_shares"].as_array().unwrap().last().unwrap();
+        assert!(machine["group"] == "machines" && machine["used_cores"].as_f64() > Some(0.0), "{machine}");
+    }
+}
