@@ -18,6 +18,7 @@ mod error;
 mod features;
 mod handshake;
 mod identity;
+mod input_lag;
 mod io;
 mod lazy;
 mod lazy_box;

@@ -50,7 +50,7 @@ fn stampede_fills_the_link_without_a_collapse() {
 #[test]
 #[should_panic(expected = "collapse: the transfers took")]
 fn stampede_in_both_directions_keeps_the_link_busy() {
-    assert_run_passes(generate_plan(Scenario::Stampede, 81_062, 200, 20), &["link bytes sent"]);
+    assert_run_passes(generate_plan(Scenario::Stampede, 81_467, 200, 20), &["link bytes sent"]);
 }
 
 #[test]

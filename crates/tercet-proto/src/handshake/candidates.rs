@@ -188,9 +188,9 @@ impl Candidates {
         self.resolved[if is_repetition { 0 } else { start }..].iter().map(|candidate| candidate.address)
     }
 
-    pub fn start_due_dials(&mut self, Context { now, pool, .. }: &mut Context, key: SessionKey) {
+    pub fn start_due_dials(&mut self, Context { now, input_lag, pool, .. }: &mut Context, key: SessionKey) {
         for Candidate { address, dial_at, connection, .. } in &mut self.resolved {
-            if connection.is_none() && self.dials_start_at.max(*dial_at) <= *now {
+            if connection.is_none() && self.dials_start_at.max(*dial_at) <= input_lag.compute_read_time(*now) {
                 *connection = Some(pool.dial(*now, SlotKind::FallbackDial, key, *address, Duration::ZERO));
             }
         }

@@ -15,6 +15,7 @@ use super::{Credential, PeerFilter};
 use crate::crypto::{self, Entropy, KeyPair, Secret, Tag};
 use crate::features::Release;
 use crate::identity::Incarnation;
+use crate::input_lag::InputLag;
 use crate::packet::Source;
 use crate::pool::Pool;
 use crate::{Address, Config, Counters, Features, IoEvent, NodeId, NodeKey, SessionId, Time, Transmit};
@@ -145,6 +146,7 @@ impl Handshakes {
 /// What a step of a handshake borrows from its partition.
 pub(crate) struct Context<'a> {
     pub now: Time,
+    pub input_lag: InputLag,
     pub config: &'a Config,
     pub shared: &'a mut Handshakes,
     pub pool: &'a mut Pool,

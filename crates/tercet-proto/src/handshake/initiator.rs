@@ -15,6 +15,7 @@ use super::request::{Exchange, Request, Step};
 use super::{Agreement, Context, Credential, HandshakeJob, JobOutput, Role, Side};
 use crate::config::MAX_DATAGRAM_BYTES;
 use crate::identity::Incarnation;
+use crate::input_lag::InputLag;
 use crate::io::SessionKey;
 use crate::packet::Source;
 use crate::timers::{Jitter, PROBE_INTERVAL};
@@ -144,9 +145,9 @@ impl Initiator {
         self.request.host
     }
 
-    pub fn next_deadline(&self) -> Time {
+    pub fn next_deadline(&self, now: Time, input_lag: InputLag) -> Time {
         let deadline = self.candidates.next_address_at().min(self.deadline);
-        let transmission_at = self.candidates.next_dial_at().min(self.retransmit_at);
+        let transmission_at = input_lag.postpone_deadline(now, self.candidates.next_dial_at().min(self.retransmit_at));
         if self.awaits_response() { deadline.min(transmission_at) } else { deadline }
     }
 
@@ -299,7 +300,8 @@ impl Initiator {
             self.retransmit_at = Time::MAX;
             return;
         }
-        let is_repetition = self.retransmit_at <= context.now;
+        let read_time = context.input_lag.compute_read_time(context.now);
+        let is_repetition = self.retransmit_at <= if self.transmission_count == 0 { context.now } else { read_time };
         if is_repetition {
             let (timeout, count) = (self.retransmission_timeout, self.transmission_count);
             self.retransmit_at = context.now + context.rng.compute_backoff(timeout, count, PROBE_INTERVAL);

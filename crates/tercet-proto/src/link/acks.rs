@@ -51,6 +51,11 @@ impl AckScheduler {
         self.is_urgent || self.deadline.is_some_and(|deadline| deadline <= now)
     }
 
+    /// Whether the peer will retransmit unless a packet leaves soon.
+    pub fn is_awaited(&self, now: Time) -> bool {
+        self.is_peer_timer_running || self.is_due(now)
+    }
+
     pub fn record_ping(&mut self, token: u64) {
         (self.pong_token, self.is_pong_due, self.is_urgent, self.path) = (token, true, true, PathKind::Datagram);
     }

@@ -62,7 +62,7 @@ impl Link {
 
     /// Starts or advances a silence at a timeout of the link.
     pub(super) fn update_silence(&mut self, transport: &mut Transport) {
-        let is_overdue = |since| transport.now - since > MAX_ACK_DELAY + self.min_round_trip();
+        let is_overdue = |since| transport.read_time() - since > MAX_ACK_DELAY + self.min_round_trip();
         // The peer has already compared the paths.
         if self.connection.is_peer_fallback()
             && self.datagram.is_working()
@@ -71,7 +71,8 @@ impl Link {
             return self.fall_back(transport);
         }
         let is_port_closed = self.is_port_closed(transport);
-        if !self.is_datagram_path_failing() && (self.compute_fallback_time() <= transport.now || is_port_closed) {
+        if !self.is_datagram_path_failing() && (self.compute_fallback_time() <= transport.read_time() || is_port_closed)
+        {
             self.start_silence(transport);
         }
         // The last chance of a session without datagrams must not wait for a backoff or for the kernel's next SYN.
@@ -100,7 +101,9 @@ impl Link {
             (transport.now, self.min_round_trip(), self.compute_ping_timeout(transport));
         let Some(silence) = &mut self.silence else { return };
         let is_urgent = is_urgent || (transport.is_udp_blocked && silence.step == Step::Spread);
-        if now < silence.step_end && (!is_urgent || matches!(silence.step, Step::TcpProbe | Step::Comparison)) {
+        if transport.read_time() < silence.step_end
+            && (!is_urgent || matches!(silence.step, Step::TcpProbe | Step::Comparison))
+        {
             return;
         }
         // The kernel repeats a SYN after a second, with no ping before it.

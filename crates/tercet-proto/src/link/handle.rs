@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::poll_queue::Priority;
 use super::{Link, PeerStatus, Sender, Transport};
 use crate::handshake::Initiator;
 use crate::io::SessionKey;
@@ -25,7 +26,8 @@ pub(crate) enum ChannelKey {
 pub(crate) struct SessionLink {
     id: SessionId,
     pub(super) state: State,
-    pub(super) is_scheduled: bool,
+    /// Present while the link is in `Transport::scheduled`.
+    pub(super) priority: Option<Priority>,
     /// The features that both nodes are known to offer.
     pub(super) features: Features,
 }
@@ -40,7 +42,7 @@ pub(super) enum State {
 
 impl SessionLink {
     pub fn new(id: SessionId) -> Self {
-        Self { id, state: State::Absent, is_scheduled: false, features: Features::empty() }
+        Self { id, state: State::Absent, priority: None, features: Features::empty() }
     }
 
     /// The caller must drain [`LinkHandle::poll_event`] before it activates another link.
@@ -143,12 +145,9 @@ impl LinkHandle<'_> {
         self.update_sender().map_or(0, |sender| sender.messages.write_with(encode))
     }
 
-    /// Sends the session's next datagrams before those of all other sessions. A second poll at its earlier position is
-    /// harmless.
+    /// Sends the session's next datagrams before the requests of other sessions.
     pub fn prioritize(&mut self) {
-        if self.transport.scheduled.front() != Some(&self.key) {
-            self.transport.scheduled.push_front(self.key);
-        }
+        self.transport.scheduled.push_gift(self.key);
     }
 
     /// Lets a large message leave in one round trip.
@@ -232,7 +231,7 @@ impl LinkHandle<'_> {
     #[inline]
     pub fn set_awaiting(&mut self, is_awaiting: bool) {
         if let Some((link, transport)) = self.get_mut()
-            && link.liveness.set_awaiting(transport.now, is_awaiting)
+            && link.liveness.set_awaiting(transport, is_awaiting)
         {
             link.acks.record_awaiting(transport.now, link.liveness.last_arrival, is_awaiting);
             self.schedule();
@@ -358,8 +357,15 @@ impl LinkHandle<'_> {
     /// Returns the established link for a change, after which it is polled.
     #[inline]
     pub fn schedule(&mut self) -> Option<(&mut Link, &mut Transport)> {
-        if !self.is_absent() && !std::mem::replace(&mut self.link.is_scheduled, true) {
-            self.transport.scheduled.push_back(self.key);
+        let has_pending_ack = self.get().is_some_and(|link| link.acks.is_awaited(self.transport.now));
+        self.schedule_with_priority(if has_pending_ack { Priority::Response } else { Priority::Request })
+    }
+
+    #[inline]
+    pub(super) fn schedule_with_priority(&mut self, priority: Priority) -> Option<(&mut Link, &mut Transport)> {
+        if !self.is_absent() && self.link.priority < Some(priority) {
+            self.link.priority = Some(priority);
+            self.transport.scheduled.push(self.key, priority);
         }
         self.get_mut()
     }

@@ -7,6 +7,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 
 use super::handle::State;
+use super::poll_queue::Priority;
 use super::{Link, LinkEvent, LinkHandle, Sender, create_connection_limit_error};
 use crate::handshake::{self, Agreement, Credential, Initiator, Outcome, Side};
 use crate::packet::{Header, SealedHeader, Segment, Source};
@@ -130,7 +131,8 @@ impl LinkHandle<'_> {
         let (id, transport) = (self.id(), &mut *self.transport);
         transport.keys_by_id.remove(&id);
         match std::mem::replace(&mut self.link.state, State::Absent) {
-            State::Established(link) => {
+            State::Established(mut link) => {
+                link.liveness.set_awaiting(transport, false);
                 link.connection.id().inspect(|&id| transport.pool.close(transport.now, id));
                 transport.transfers.remove_session(transport.now, link.key);
                 transport.reassembly_bytes -= link.receiver.reassembly_bytes();
@@ -199,7 +201,7 @@ impl LinkHandle<'_> {
         if header.path != source.path() || owner.is_some_and(|owner| owner != self.key) {
             return Err(Malformed);
         }
-        let (link, transport) = self.schedule().ok_or(Malformed)?;
+        let (link, transport) = self.schedule_with_priority(Priority::Response).ok_or(Malformed)?;
         if link.read_packet(transport, source, header, plaintext, buffer).is_err() {
             self.fail(SessionError::ProtocolViolation("malformed packet".into()));
         }
@@ -212,13 +214,13 @@ impl LinkHandle<'_> {
 
     /// Continues with the link's next datagrams. Once there are none, breaks with its next deadline.
     pub fn poll_datagrams(&mut self, buffer: &mut Vec<u8>, max_segments: usize) -> ControlFlow<Time, Transmit> {
-        self.link.is_scheduled = false;
+        self.link.priority = None;
         if let State::Connecting(pending) = &self.link.state {
-            return ControlFlow::Break(pending.0.next_deadline());
+            return ControlFlow::Break(pending.0.next_deadline(self.transport.now, self.transport.input_lag));
         }
         let Some((link, transport)) = self.get_mut() else { return ControlFlow::Break(Time::MAX) };
         if let Some(transmit) = link.poll_datagrams(transport, buffer, max_segments) {
-            self.prioritize();
+            self.transport.scheduled.push_front(self.key);
             return ControlFlow::Continue(transmit);
         }
         let is_flushed = link.sender.messages.backlog().unacknowledged == 0;

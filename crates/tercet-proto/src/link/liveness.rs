@@ -20,6 +20,10 @@ const ROUND_TRIP_UNIT_DIVISOR: u32 = 48 * u8::MAX as u32;
 const MAX_SILENCE: Duration = scale(PROBE_INTERVAL, 5, 2);
 /// On a long round trip, pings to an awaited peer overlap at this interval, so that one loss causes no suspicion.
 const OVERLAPPING_PING_INTERVAL: Duration = scale(PROBE_INTERVAL, 1, 4);
+/// A partition pings this many awaited peers in a `PROBE_INTERVAL`, which takes a fifth of a core.
+const MAX_UNPACED_LINKS: u32 = 8192;
+/// What each further awaited peer adds to the interval of all.
+const MIN_PING_SPACING: Duration = scale(PROBE_INTERVAL, 1, MAX_UNPACED_LINKS);
 /// With fewer links, a node's own renewals rarely share a wake-up.
 const MIN_BATCHING_LINK_COUNT: u32 = 64;
 
@@ -137,9 +141,10 @@ impl Liveness {
         since + compute_session_timeout(self.lease_duration())
     }
 
+    /// Returns when the next ping or the suspicion is due.
     #[inline]
-    pub fn deadline(&self, round_trip: &RoundTripEstimator) -> Time {
-        self.lease_expiry().min(self.next_ping_at()).min(self.suspect_at(round_trip))
+    pub fn deadline(&self, transport: &Transport, round_trip: &RoundTripEstimator) -> Time {
+        self.next_ping_at(transport.awaited_link_count).min(self.suspect_at(round_trip))
     }
 
     pub fn set_probe_interval(&mut self, interval: Duration) {
@@ -171,10 +176,12 @@ impl Liveness {
     }
 
     /// Returns whether the value has changed.
-    pub fn set_awaiting(&mut self, now: Time, is_awaiting: bool) -> bool {
+    pub fn set_awaiting(&mut self, transport: &mut Transport, is_awaiting: bool) -> bool {
         let is_changed = self.awaiting_since.is_some() != is_awaiting;
         if is_changed {
-            self.awaiting_since = is_awaiting.then_some(now);
+            self.awaiting_since = is_awaiting.then_some(transport.now);
+            let count = transport.awaited_link_count;
+            transport.awaited_link_count = if is_awaiting { count + 1 } else { count - 1 };
         }
         is_changed
     }
@@ -190,7 +197,7 @@ impl Liveness {
     /// Excludes a stall of this node from the peer's silence, and checks at once that the session survived.
     pub fn handle_stall(&mut self, now: Time, stall: &RangeInclusive<Duration>) {
         // Until its next ping, the link may only have been idle.
-        let silence = (now - self.next_ping_at().min(self.lease_expiry())).min(*stall.end());
+        let silence = (now - self.next_ping_at(0).min(self.lease_expiry())).min(*stall.end());
         self.last_arrival = self.last_arrival + silence;
         self.unacknowledged_since = self.unacknowledged_since.map(|since| since + silence.max(*stall.start()));
         let is_suspect = self.probe.take().is_some_and(|probe| probe.is_suspect);
@@ -201,7 +208,7 @@ impl Liveness {
     /// to arrive before the lease expires.
     pub fn poll_ping(&mut self, transport: &mut Transport, round_trip: Duration, needs_peer: bool) -> bool {
         let now = transport.now;
-        if now < self.next_ping_at() {
+        if transport.read_time() < self.next_ping_at(transport.awaited_link_count) {
             return false;
         }
         let max_interval = self.lease_duration() / 32;
@@ -232,12 +239,13 @@ impl Liveness {
     /// Whether the first of the pings just before the expiry is due.
     pub fn is_final_ping_due(&self, now: Time) -> bool {
         let [time, _] = self.list_final_ping_times();
-        time <= now && self.next_ping_at() <= time
+        time <= now && self.next_ping_at(0) <= time
     }
 
     /// Returns whether the peer has just become suspect.
-    pub fn poll_suspicion(&mut self, now: Time, round_trip: &RoundTripEstimator) -> bool {
-        self.suspect_at(round_trip) <= now && !std::mem::replace(&mut self.start_probe(now).is_suspect, true)
+    pub fn poll_suspicion(&mut self, read_time: Time, round_trip: &RoundTripEstimator) -> bool {
+        self.suspect_at(round_trip) <= read_time
+            && !std::mem::replace(&mut self.start_probe(read_time).is_suspect, true)
     }
 
     /// Makes the peer suspect. Returns the time from which the closed port ends waiting calls, which is within two
@@ -265,7 +273,8 @@ impl Liveness {
         (probe.started_at + 3 * round_trip.minimum()).min(limit).max(probe.started_at + 2 * FALLBACK_TIMEOUT)
     }
 
-    fn next_ping_at(&self) -> Time {
+    /// `awaited_link_count` is the number of links that share the partition's rate of pings.
+    fn next_ping_at(&self, awaited_link_count: u32) -> Time {
         if let Some(probe) = &self.probe {
             return probe.next_ping_at;
         }
@@ -273,8 +282,15 @@ impl Liveness {
         let interval = self.keep_alive_interval.map_or(renewal_interval, Millis::to_duration).min(renewal_interval)
             * if self.is_unused { 2 } else { 1 };
         let renewal = align_deadline(self.last_arrival + interval, interval / 32, self.renewal_phase);
+        let Some(awaiting_since) = self.awaiting_since else { return renewal };
         let probe_interval = Duration::from_millis(self.probe_interval_ms.into());
-        self.awaiting_since.map_or(renewal, |since| renewal.min(since.max(self.last_arrival) + probe_interval))
+        if self.last_arrival < awaiting_since {
+            return renewal.min(awaiting_since + probe_interval);
+        }
+        // Only a peer that has answered since the latest message can get a longer interval.
+        let shared_interval = MIN_PING_SPACING * awaited_link_count.saturating_sub(MAX_UNPACED_LINKS);
+        let message_ping_at = self.unacknowledged_since.map_or(Time::MAX, |since| since.max(self.last_arrival));
+        renewal.min(message_ping_at.min(self.last_arrival + shared_interval) + probe_interval)
     }
 }
 

@@ -24,6 +24,7 @@ mod mtu;
 mod packet_reader;
 mod path_changes;
 mod path_selection;
+mod poll_queue;
 mod receiver;
 mod record_writer;
 mod recovery;
@@ -322,11 +323,11 @@ impl Link {
             log_limited!(WARN, %peer, %address, %error, "lease expired");
             return transport.emit(LinkEvent::Closed(error));
         }
-        if self.liveness.poll_suspicion(now, &self.recovery.round_trip) {
+        if self.liveness.poll_suspicion(transport.read_time(), &self.recovery.round_trip) {
             transport.counters.peers_suspected += 1;
             log_limited!(INFO, %peer, %address, "the peer is suspect: it does not answer pings");
         }
-        if let Some(retransmission) = self.recovery.poll_timeout(now) {
+        if let Some(retransmission) = self.recovery.poll_timeout(transport.read_time()) {
             self.retransmit(transport, &retransmission);
         }
         self.update_silence(transport);
@@ -365,7 +366,8 @@ impl Link {
         if backlog.unacknowledged == 0 {
             self.recovery.reset_backoff();
         }
-        self.recovery.update_timer(transport, backlog.in_datagrams, self.compute_ack_deferral());
+        let (deferral, link_count_log2) = (self.compute_ack_deferral(), self.datagram.peer_link_count_log2);
+        self.recovery.update_timer(transport, backlog.in_datagrams, deferral, link_count_log2);
         if self.sender.messages.backlog().unacknowledged > 0 {
             self.liveness.unacknowledged_since.get_or_insert(now);
         }
@@ -374,10 +376,12 @@ impl Link {
         // These take effect in a poll. One that is already due waits for a path, not for a timer.
         let poll_deadlines = [self.acks.deadline, self.next_challenge_at()];
         let poll_deadlines = poll_deadlines.into_iter().flatten().filter(|&deadline| deadline > now);
-        let deadlines = self.recovery.timeout_at.into_iter().chain(self.closing.as_ref().map(|closing| closing.1));
-        let path_deadline = self.connection.deadline(now, self.compute_demand()).min(self.compute_fallback_time());
-        let liveness_deadline = self.liveness.deadline(&self.recovery.round_trip);
-        deadlines.chain(poll_deadlines).fold(liveness_deadline.min(path_deadline), Time::min)
+        let probe_deadline = self.liveness.deadline(transport, &self.recovery.round_trip);
+        let silence_deadline = self.recovery.timeout_at.unwrap_or(Time::MAX).min(self.compute_fallback_time());
+        let deadline = transport.input_lag.postpone_deadline(now, silence_deadline.min(probe_deadline));
+        let deadline =
+            deadline.min(self.liveness.lease_expiry()).min(self.connection.deadline(now, self.compute_demand()));
+        poll_deadlines.chain(self.closing.as_ref().map(|closing| closing.1)).fold(deadline, Time::min)
     }
 
     /// The length of the `stall` is a range, since the node may have been idle until its first timer was due.
@@ -393,7 +397,7 @@ impl Link {
         self.datagram.segmentation.record_loss();
         // Pings to a silent peer continue when retransmissions have backed off.
         let silent_since = self.recovery.unacknowledged_since().map(|since| since.max(self.last_arrival()));
-        if silent_since.is_some_and(|since| transport.now - since >= PROBE_INTERVAL / 2) {
+        if silent_since.is_some_and(|since| transport.read_time() - since >= PROBE_INTERVAL / 2) {
             self.liveness.start_probe(transport.now);
         }
         let datagram_bytes = self.datagram.mtu.datagram_bytes();

@@ -21,6 +21,9 @@ pub(super) const INITIAL_WINDOW_BYTES: usize = 14_720;
 const BURST_WINDOW_BYTES: usize = 160 * KIB;
 const MIN_WINDOW_BYTES: usize = 2 * BASE_DATAGRAM_BYTES;
 
+/// The time in which a node handles one datagram and answers it.
+const DATAGRAM_COST: Duration = Duration::from_micros(8);
+
 /// What a timeout retransmits.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Retransmission {
@@ -92,7 +95,13 @@ impl Recovery {
         }
     }
 
-    pub fn update_timer(&mut self, transport: &mut Transport, bytes_in_flight: usize, deferral: Duration) {
+    pub fn update_timer(
+        &mut self,
+        transport: &mut Transport,
+        bytes_in_flight: usize,
+        deferral: Duration,
+        peer_link_count_log2: u8,
+    ) {
         if bytes_in_flight == 0 {
             (self.timeout_at, self.is_window_limited) = (None, false);
         } else if self.timeout_at.is_none() {
@@ -102,7 +111,14 @@ impl Recovery {
             }
             let timeout = transport.compute_probe_timeout(&self.round_trip);
             let limit = compute_max_backoff(transport.config.lease_duration);
-            self.timeout_at = Some(start + transport.rng.compute_backoff(timeout, self.timeout_count, limit));
+            let mut backoff = transport.rng.compute_backoff(timeout, self.timeout_count, limit);
+            // A single loss is repaired at once. A second timeout more likely means that one of the nodes has a queue.
+            if self.timeout_count > 0 {
+                let link_count = transport.link_count.max(1 << peer_link_count_log2.min(31));
+                let queue_delay = (DATAGRAM_COST * link_count).min(PROBE_INTERVAL);
+                backoff = backoff.max(queue_delay.min(limit));
+            }
+            self.timeout_at = Some(start + backoff);
         }
     }
 

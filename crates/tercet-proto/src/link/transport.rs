@@ -13,15 +13,17 @@ use rustc_hash::FxHashMap;
 
 use super::mapped_addresses::MappedAddresses;
 use super::mtu::SizeHistory;
+use super::poll_queue::PollQueue;
 use super::reordering::ReorderingWindow;
 use super::round_trip::RoundTripEstimator;
 use crate::crypto::Tag;
 use crate::handshake::{self, Handshakes, Responder, SessionInfo};
 use crate::identity::Incarnation;
+use crate::input_lag::InputLag;
 use crate::io::SessionKey;
 use crate::packet::{ChannelId, Header, SealedHeader, Segment, Source};
 use crate::pool::Pool;
-use crate::timers::{DIAL_INTERVAL, INITIAL_TIMEOUT, MAX_ACK_DELAY, RateLimiter, TIMER_GRANULARITY};
+use crate::timers::{DIAL_INTERVAL, INITIAL_TIMEOUT, MAX_ACK_DELAY, PROBE_INTERVAL, RateLimiter, TIMER_GRANULARITY};
 use crate::transfer::{Direction, TransferScheduler, Transfers};
 use crate::wire::{Malformed, Wire};
 use crate::{Config, Counters, DatagramError, PeerDescription, SessionError, SessionId, Statistics, Time};
@@ -70,6 +72,7 @@ pub(crate) struct Transport {
     pub resumed_at: Time,
     /// The link whose latest sample of its peer's clock has come from the packet that is being handled.
     pub sampled_link: Option<SessionKey>,
+    pub input_lag: InputLag,
     pub config: Arc<Config>,
     pub counters: Counters,
     pub pool: Pool,
@@ -82,12 +85,13 @@ pub(crate) struct Transport {
     pub keys_by_id: FxHashMap<SessionId, SessionKey>,
     /// Peers choose the tokens, so this map has a keyed hash function.
     pub keys_by_reset_token: HashMap<Tag, SessionKey>,
-    /// The links that have changed since their last `poll_datagrams`.
-    pub scheduled: VecDeque<SessionKey>,
+    pub scheduled: PollQueue,
     /// What the loopback session has written. `loopback_messages` follows `loopback_data`.
     pub(super) loopback_data: VecDeque<(ChannelId, Bytes)>,
     pub(super) loopback_messages: Vec<u8>,
     pub link_count: u32,
+    /// The links whose sessions wait for their peers.
+    pub awaited_link_count: u32,
     /// When any link last received a fresh datagram.
     pub(super) last_datagram_at: Time,
     /// A link has moved to a connection since then, so the others probe at once.
@@ -119,7 +123,8 @@ impl Transport {
             config,
             keys_by_id: FxHashMap::default(),
             keys_by_reset_token: HashMap::new(),
-            scheduled: VecDeque::new(),
+            scheduled: PollQueue::default(),
+            input_lag: InputLag::default(),
             loopback_data: VecDeque::new(),
             loopback_messages: Vec::new(),
             counters: Counters::default(),
@@ -127,6 +132,7 @@ impl Transport {
             transfers: Transfers::default(),
             shared: Arc::default(),
             link_count: 0,
+            awaited_link_count: 0,
             last_datagram_at: now,
             is_udp_blocked: false,
             reassembly_bytes: 0,
@@ -163,8 +169,8 @@ impl Transport {
 
     #[inline]
     pub fn borrow_handshakes(&mut self) -> (handshake::Context<'_>, &mut Responder) {
-        let Self { now, config, handshakes: shared, pool, counters, rng, responder, .. } = self;
-        (handshake::Context { now: *now, config, shared, pool, counters, rng }, responder)
+        let Self { now, input_lag, config, handshakes: shared, pool, counters, rng, responder, .. } = self;
+        (handshake::Context { now: *now, input_lag: *input_lag, config, shared, pool, counters, rng }, responder)
     }
 
     /// Returns the transport's part of the statistics. The RPC layer's fields are zero.
@@ -257,9 +263,17 @@ impl Transport {
         round_trip.upper_bound().map_or_else(|| self.compute_initial_timeout(), |bound| self.add_ack_delay(bound))
     }
 
+    /// Returns the time until which the partition has read its socket.
+    pub(super) fn read_time(&self) -> Time {
+        self.input_lag.compute_read_time(self.now)
+    }
+
+    /// An overloaded node has probably lost the answers itself, so it probes only enough to find a path that is blocked.
     pub(super) fn take_probe_token(&self) -> bool {
+        let is_overloaded = self.input_lag.is_overloaded(self.now);
+        let (interval, capacity) = if is_overloaded { (PROBE_INTERVAL, 1) } else { (DIAL_INTERVAL, MAX_PROBE_TOKENS) };
         let mut budget = self.shared.probe_budget.lock().unwrap_or_else(PoisonError::into_inner);
-        budget.take_token(self.now, DIAL_INTERVAL, MAX_PROBE_TOKENS)
+        budget.take_token(self.now, interval, capacity)
     }
 
     pub(super) fn count_partitions(&self) -> usize {

@@ -1,6 +1,5 @@
 //! Moves datagrams between a partition's socket and its endpoint.
 
-use std::cell::Cell;
 use std::net::{IpAddr, SocketAddr};
 
 use tercet_proto::{Endpoint, Time, Transmit, select_partition};
@@ -9,7 +8,16 @@ use super::mailbox::Message;
 use super::platform::{Datagram, DatagramSocket};
 use crate::shared::{Shared, State, StateGuard};
 
-const MAX_TRANSMITS_PER_BATCH: usize = 64;
+pub(super) const MAX_TRANSMITS_PER_BATCH: usize = 64;
+
+/// The state of the reads of one iteration.
+#[derive(Default)]
+pub(super) struct ReadProgress {
+    pub batch_count: usize,
+    /// When the kernel received the latest datagram that was read.
+    pub last_arrival: Option<Time>,
+    pub is_discarding: bool,
+}
 
 /// Passes one batch to the endpoint, and returns whether the socket may have more. The lock stays in `guard`.
 pub(super) fn receive_batch<'a>(
@@ -17,11 +25,12 @@ pub(super) fn receive_batch<'a>(
     guard: &mut Option<StateGuard<'a>>,
     socket: &dyn DatagramSocket,
     ignores_readiness: bool,
-    is_discarding: &Cell<bool>,
+    progress: &mut ReadProgress,
 ) -> bool {
     let (own_index, partition_count) = (shared.mailbox.partition_index, shared.mailbox.inboxes.len());
     let mut now = Time::ZERO;
     *guard = None;
+    progress.batch_count += 1;
     socket.receive(ignores_readiness, &mut |Datagram { source, local_ip, age, segment_size, contents }| {
         let state = guard.get_or_insert_with(|| {
             let state;
@@ -29,11 +38,12 @@ pub(super) fn receive_batch<'a>(
             state
         });
         let is_admitted = state.handlers.overload.admit_datagram(source, contents, age, now);
-        is_discarding.set(state.handlers.overload.intake.is_discarding());
+        let arrival = Arrival { source, local_ip, time: now.saturating_sub(age) };
+        progress.last_arrival = Some(arrival.time);
+        progress.is_discarding = state.handlers.overload.intake.is_discarding();
         if !is_admitted {
             return;
         }
-        let arrival = Arrival { source, local_ip, time: now.saturating_sub(age) };
         for packet in contents.chunks_mut(segment_size.max(1)) {
             let selected_index = if partition_count == 1 { Some(0) } else { select_partition(packet, partition_count) };
             let indexes = selected_index.map_or(0..partition_count, |index| index..index + 1);

@@ -35,7 +35,7 @@ mod turn;
 mod watchdog;
 mod yielded;
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::pin::pin;
@@ -51,7 +51,7 @@ use tokio::task::yield_now;
 pub(crate) use self::bulk::{Budget, Gates, QUANTUM_BYTES};
 use self::connection::Connection;
 pub(crate) use self::connection::ConnectionState;
-use self::datagram::{SendQueue, receive_batch};
+use self::datagram::{MAX_TRANSMITS_PER_BATCH, ReadProgress, SendQueue, receive_batch};
 pub(crate) use self::dispatch::unblock_queue;
 use self::dispatch::{Dispatcher, Role};
 pub(crate) use self::event::deliver_final_events;
@@ -77,8 +77,10 @@ use crate::shared::{Shared, State, StateGuard};
 const STALL_THRESHOLD: Duration = Duration::from_millis(20);
 /// Limits the socket reads after a stall, so that neither a flood nor a lack of CPU postpones timeouts.
 const MAX_READ_AFTER_STALL: Duration = Duration::from_millis(100);
-/// While calls or handshakes wait, more are read: the endpoint's queues are fair, and the socket's is not.
-const MAX_BATCHES_WITH_QUEUED_WORK: usize = 8;
+/// An iteration empties the socket if this suffices. The endpoint's queues are fair and lose nothing, unlike the socket's.
+const MAX_READ_BATCHES: usize = 32;
+/// What an iteration sends beyond its responses if one read has emptied the socket. The answers fit a buffer of 208 KiB.
+const MAX_REQUEST_BATCHES: usize = 4;
 /// While datagrams are discarded, reading is cheap, and an empty socket shortens the wait of the others.
 const MAX_DISCARDING_BATCHES: usize = 256;
 /// Limits such a read on a host that is too slow even to discard.
@@ -102,6 +104,8 @@ struct Driver {
     deadline: Option<Time>,
     /// The driver has not waited since the previous iteration, so the runtime may not have polled the socket.
     is_due: bool,
+    /// The reads of the current iteration, at least one.
+    read_batch_count: usize,
     /// Calls, destructors or handshakes may wait.
     has_queued_work: bool,
     /// `offload` may have queued jobs.
@@ -128,6 +132,7 @@ impl Driver {
             unsent: SendQueue::default(),
             deadline: None,
             is_due: false,
+            read_batch_count: 1,
             has_queued_work: false,
             has_jobs: true,
             shares_datagrams: false,
@@ -212,26 +217,36 @@ impl Driver {
         }
         // Packets that arrived during a stall must be read first, or their senders would appear silent.
         let has_stalled = due_at.is_some_and(|due_at| now - due_at > STALL_THRESHOLD);
-        let is_discarding = Cell::new(false);
-        let has_time = |&batch_index: &usize| match has_stalled {
-            _ if batch_index == 0 => true,
-            _ if is_discarding.get() => {
-                batch_index < MAX_DISCARDING_BATCHES && self.shared.runtime.now() < now + MAX_DISCARDING_READ
+        let may_continue = |progress: &ReadProgress| {
+            let elapsed = shared.runtime.now() - now;
+            match progress.is_discarding {
+                true => progress.batch_count < MAX_DISCARDING_BATCHES && elapsed < MAX_DISCARDING_READ,
+                false => (has_stalled || progress.batch_count < MAX_READ_BATCHES) && elapsed < MAX_READ_AFTER_STALL,
             }
-            true => self.shared.runtime.now() < now + MAX_READ_AFTER_STALL,
-            false => self.has_queued_work && batch_index < MAX_BATCHES_WITH_QUEUED_WORK,
         };
-        let has_datagrams = (0..)
-            .take_while(has_time)
-            .all(|_| receive_batch(shared, guard, &*socket, has_stalled || self.is_due, &is_discarding));
-        let read_end = if has_stalled || self.has_queued_work { shared.runtime.now() } else { now };
-        let max_duration = if is_discarding.get() { MAX_SLICE_AFTER_DISCARDS } else { MAX_READ_AFTER_STALL };
+        let mut progress = ReadProgress::default();
+        let has_datagrams = loop {
+            let has_datagrams = receive_batch(shared, guard, &*socket, has_stalled || self.is_due, &mut progress);
+            if !has_datagrams || !may_continue(&progress) {
+                break has_datagrams;
+            }
+        };
+        self.read_batch_count = progress.batch_count;
+        let is_busy = has_stalled || has_datagrams || self.has_queued_work || progress.batch_count > 1;
+        let read_end = if is_busy { shared.runtime.now() } else { now };
+        let max_duration = if progress.is_discarding { MAX_SLICE_AFTER_DISCARDS } else { MAX_READ_AFTER_STALL };
         self.dispatcher.input_duration = (read_end - now).min(max_duration);
-        guard.get_or_insert_with(|| shared.lock()).handlers.overload.record_read(has_datagrams, now);
+        let last_arrival = progress.last_arrival.unwrap_or(now);
+        let read_time = if has_datagrams { last_arrival } else { last_arrival.max(now) };
+        let state = guard.get_or_insert_with(|| shared.lock());
+        state.handlers.overload.record_read(has_datagrams, now);
+        state.endpoint.set_input_lag(read_end - read_time);
         // A timer that has become due during a long read must not wait for the next one.
-        if due_at.is_some() || (is_discarding.get() && self.deadline.is_some_and(|time| time <= shared.runtime.now())) {
-            let (mut state, _) = shared.relock(guard.take());
-            let step_count = if self.dispatcher.is_catching_up { CATCH_UP_TIMER_STEPS } else { 1 };
+        if self.deadline.is_some_and(|deadline| deadline <= read_end) {
+            let (mut state, now) = shared.relock(guard.take());
+            state.endpoint.set_input_lag(now - read_time);
+            // Each datagram can start a timer.
+            let step_count = if self.dispatcher.is_catching_up { CATCH_UP_TIMER_STEPS } else { progress.batch_count };
             (0..step_count).for_each(|_| state.endpoint.handle_timeout());
         }
         Some(has_datagrams)
@@ -243,6 +258,10 @@ impl Driver {
         let mut tasks = Vec::new();
         let (mut state, now) = shared.relock(guard);
         self.has_jobs = self.offload.poll_jobs(&mut state.endpoint, self.has_jobs);
+        // A driver that read faster than it responds would make its peers retransmit. One that started exchanges faster than
+        // it reads would lose their answers.
+        let request_batch_count = (MAX_REQUEST_BATCHES / self.read_batch_count).max(1);
+        let batch_count = state.endpoint.count_pending_responses() / MAX_TRANSMITS_PER_BATCH + request_batch_count;
         let mut has_more_datagrams = self.unsent.fill(&mut state, now, socket.max_segments());
         while let Some(event) = state.endpoint.poll_io_event() {
             self.dispatcher.has_woken_task = true;
@@ -271,8 +290,7 @@ impl Driver {
         if has_woken_partition && is_busy {
             shared.runtime.share_woken_task();
         }
-        // A driver that read faster than it answers would make its peers retransmit.
-        for remaining_count in (0..MAX_BATCHES_WITH_QUEUED_WORK).rev() {
+        for remaining_count in (0..batch_count).rev() {
             if self.shares_datagrams {
                 self.shares_datagrams = self.offload.share_datagrams(&mut self.unsent, is_busy);
             } else {

@@ -17,6 +17,7 @@ use super::packet::{HANDSHAKE_VERSION, Header};
 use super::*;
 use crate::crypto::{self, Entropy, Secret};
 use crate::identity::Incarnation;
+use crate::input_lag::InputLag;
 use crate::io::SessionKey;
 use crate::packet::Source;
 use crate::pool::Pool;
@@ -94,7 +95,7 @@ impl TestNode {
 
     fn borrow_context(&mut self) -> (Context<'_>, &mut Responder) {
         let Self { now, config, handshakes: shared, pool, counters, rng, responder, .. } = self;
-        (Context { now: *now, config, shared, pool, counters, rng }, responder)
+        (Context { now: *now, input_lag: InputLag::default(), config, shared, pool, counters, rng }, responder)
     }
 
     fn update_initiator<T>(
@@ -185,7 +186,8 @@ impl TestNode {
     }
 
     fn next_deadline(&self) -> Option<Time> {
-        let deadlines = self.initiators.values().map(Initiator::next_deadline);
+        let deadlines =
+            self.initiators.values().map(|initiator| initiator.next_deadline(self.now, InputLag::default()));
         deadlines.chain(self.responder.next_deadline()).chain(self.handshakes.ticket_purge_at).min()
     }
 
@@ -193,7 +195,10 @@ impl TestNode {
         let end = self.now + duration;
         while let Some(deadline) = self.next_deadline().filter(|&deadline| deadline <= end) {
             self.now = deadline;
-            if let Some((&id, _)) = self.initiators.iter().find(|(_, initiator)| initiator.next_deadline() <= deadline)
+            if let Some((&id, _)) = self
+                .initiators
+                .iter()
+                .find(|(_, initiator)| initiator.next_deadline(deadline, InputLag::default()) <= deadline)
             {
                 self.update_initiator(id, |_, _| ());
             }

@@ -3,6 +3,7 @@
 //! Queued effects are applied before and after each input that can deliver frames.
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use crate::address::canonicalize;
 use crate::handshake::JobOutput;
@@ -37,6 +38,14 @@ impl Endpoint {
         self.0.tables.arrival_time = self.0.tables.now;
     }
 
+    /// Reports that the datagrams of the last `lag` may still be in the socket. Retransmissions, pings, dials and suspicion
+    /// then wait for them.
+    #[inline]
+    pub fn set_input_lag(&mut self, lag: Duration) {
+        let transport = &mut self.0.transport;
+        transport.input_lag.update(transport.now, lag, transport.config.lease_duration);
+    }
+
     /// Reports that a datagram did not reach `destination`.
     pub fn handle_datagram_error(&mut self, destination: SocketAddr, error: DatagramError) {
         let (transport, destination) = (&mut self.0.transport, canonicalize(destination));
@@ -62,7 +71,7 @@ impl Endpoint {
                 buffer.extend_from_slice(&packet);
                 break transmit;
             }
-            let key = self.0.transport.scheduled.pop_front()?;
+            let key = self.0.transport.scheduled.pop()?;
             let poll = self.0.with_session(key, |session| session.poll_datagrams(buffer, max_segments.max(1)));
             if let Some(transmit) = poll.flatten() {
                 break transmit;
@@ -70,6 +79,13 @@ impl Endpoint {
         };
         self.0.transport.counters.bytes_sent += transmit.length as u64;
         Some(transmit)
+    }
+
+    /// Estimates how many of the next results of [`Endpoint::poll_datagram`] respond to packets. They precede those
+    /// that start an exchange.
+    #[inline]
+    pub fn count_pending_responses(&self) -> usize {
+        self.0.transport.handshakes.datagrams.len() + self.0.transport.scheduled.response_count()
     }
 
     /// Returns the next step of an outgoing or incoming handshake. Serve established sessions after every few jobs.

@@ -5,6 +5,7 @@ mod fallback;
 mod liveness;
 mod mtu;
 pub mod network;
+mod overload;
 mod paths;
 mod raw_endpoint;
 mod recovery;
