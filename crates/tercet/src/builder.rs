@@ -10,6 +10,7 @@ use tokio::net::ToSocketAddrs;
 
 use crate::driver::platform::{Platform, Sockets, list_interface_ips};
 use crate::driver::{Executor, Supervisor};
+use crate::own_thread::OwnThread;
 use crate::shared::{Settings, Shared};
 use crate::telemetry::{Telemetry, spawn_metrics_task};
 use crate::{Address, Config, ConfigError, Interceptor, Node, NodeId, NodeKey};
@@ -190,27 +191,10 @@ impl NodeBuilder {
     /// Starts the node on a new thread with a single-threaded runtime, which ends when the node has shut down.
     ///
     /// Handlers, and tasks that they spawn, run on the thread, so the application's other tasks cannot delay them.
-    /// [`Node::shutdown`] returns once the handlers that it has interrupted are dropped, with their objects. Other
-    /// tasks are dropped just afterwards, so a process that is about to exit must end those with unsaved data itself.
+    /// [`Node::shutdown`] returns once every task of that runtime is dropped, with its objects. It also waits for the
+    /// runtime's blocking jobs, for the rest of its timeout and at least 1 s.
     pub async fn start_on_thread(self) -> Result<Node, StartError> {
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        let run_thread = move || match tokio::runtime::Builder::new_current_thread().enable_all().build() {
-            Err(error) => _ = sender.send(Err(StartError::Thread(error))),
-            Ok(runtime) => {
-                let result = runtime.block_on(self.start());
-                let stopped = result.as_ref().ok().map(|node| node.shared().stopped.clone());
-                _ = result.as_ref().map(|node| node.supervisor().register_own_thread());
-                _ = sender.send(result);
-                let Some(stopped) = stopped else { return };
-                runtime.block_on(async {
-                    stopped.cancelled().await;
-                    // A task of this runtime may have awaited the shutdown.
-                    tokio::task::yield_now().await;
-                });
-            }
-        };
-        std::thread::Builder::new().name("tercet-node".into()).spawn(run_thread).map_err(StartError::Thread)?;
-        receiver.await.map_err(|error| StartError::Thread(io::Error::other(error)))?
+        OwnThread::start_node(self).await
     }
 
     fn validate(&self) -> Result<(), ConfigError> {

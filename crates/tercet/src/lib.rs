@@ -56,6 +56,7 @@ mod metadata;
 mod nested_error;
 mod node;
 mod object;
+mod own_thread;
 mod payload;
 mod process_local;
 mod reconnecting;

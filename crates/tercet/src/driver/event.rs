@@ -30,7 +30,7 @@ impl Notification {
         match self {
             Self::ChangeStatus(lifetime, change) => lifetime.apply_change(node.shared(), change),
             Self::StartStreams(attachments) => attachments.start_streams(node.shared()),
-            Self::SpawnHandler(task) => node.supervisor().spawn_handler(task),
+            Self::SpawnHandler(task) => drop(node.shared().runtime.spawn(task)),
             Self::Wake(waker) => waker.wake(),
             Self::WakeAll(waiters) => waiters.notify_waiters(),
             Self::DropMessage(message) => drop(Received::new(&node.upgrade(), message)),

@@ -3,14 +3,12 @@
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
-use std::thread::{self, ThreadId};
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use futures_util::future::{join_all, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tercet_proto::{Endpoint, Phase, log_line};
-use tokio::sync::{Notify, Semaphore, SetOnce, watch};
+use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -18,10 +16,11 @@ use tokio_util::sync::CancellationToken;
 use super::Driver;
 use super::listener::accept_connections;
 use super::offload::Offload;
-use super::platform::{BoxFuture, DatagramSocket, Sockets};
+use super::platform::{DatagramSocket, Sockets};
 use super::request::{BLOCKING_THRESHOLD, log_blocking};
 use super::watchdog::Heartbeat;
 use crate::node::WeakNode;
+use crate::own_thread::OwnThread;
 use crate::shared::{Shared, State};
 use crate::{Node, Statistics};
 
@@ -61,8 +60,8 @@ pub(crate) struct Supervisor {
     /// Notified after each iteration of a driver while the node drains, and when it has stopped.
     progressed: Notify,
     report: OnceLock<ShutdownReport>,
-    /// The thread of `start_on_thread`, and a sender with a receiver for each handler on its runtime.
-    own_thread: OnceLock<(ThreadId, watch::Sender<()>)>,
+    /// Set by `start_on_thread`.
+    pub own_thread: OnceLock<OwnThread>,
 }
 
 impl Supervisor {
@@ -98,17 +97,6 @@ impl Supervisor {
         });
     }
 
-    /// Records that this thread drops the node's runtime, and with it the interrupted handlers, once the node has stopped.
-    pub(crate) fn register_own_thread(&self) {
-        _ = self.own_thread.set((thread::current().id(), watch::Sender::new(())));
-    }
-
-    /// Spawns the task of a suspended handler. If the node has its own thread, others wait for the task's drop at its end.
-    pub(super) fn spawn_handler(&self, task: BoxFuture<()>) {
-        let guard = self.own_thread.get().map(|(_, handlers)| handlers.subscribe());
-        self.partitions[0].runtime.spawn(task.map(move |()| drop(guard)));
-    }
-
     pub(crate) fn update_partitions(&self, mut change: impl FnMut(&mut State)) {
         self.partitions.iter().for_each(|shared| shared.update(&mut change));
     }
@@ -129,8 +117,8 @@ impl Supervisor {
 
     pub(crate) async fn wait_until_stopped(&self) -> ShutdownReport {
         self.partitions[0].stopped.cancelled().await;
-        if let Some((_, handlers)) = self.own_thread.get().filter(|(id, _)| *id != thread::current().id()) {
-            handlers.closed().await;
+        if let Some(thread) = self.own_thread.get() {
+            thread.wait_until_ended().await;
         }
         self.report.get().cloned().unwrap_or_default()
     }
@@ -190,10 +178,14 @@ impl Supervisor {
         self.report_progress();
     }
 
+    pub(crate) fn compute_destructor_deadline(&self) -> Instant {
+        let min_deadline = Instant::now() + MIN_DESTRUCTOR_TIMEOUT;
+        self.shutdown_deadline.get().map_or(min_deadline, |&deadline| deadline.max(min_deadline))
+    }
+
     /// Waits for the destructors that replaced drivers and helpers still run.
     async fn wait_for_destructors(&self) {
-        let min_deadline = Instant::now() + MIN_DESTRUCTOR_TIMEOUT;
-        let deadline = self.shutdown_deadline.get().map_or(min_deadline, |&deadline| deadline.max(min_deadline));
+        let deadline = self.compute_destructor_deadline();
         let destructors = join_all(self.partitions.iter().map(|shared| shared.running_destructors.closed()));
         self.shutdown_interrupted.run_until_cancelled(tokio::time::timeout_at(deadline, destructors)).await;
     }

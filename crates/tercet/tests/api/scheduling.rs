@@ -296,35 +296,65 @@ async fn object_of_an_interrupted_handler_can_use_the_blocking_pool_in_its_destr
     Ok(())
 }
 
-#[tercet::interface]
-trait Spawner {
-    /// Spawns a task that never ends, and moves the object's state into it.
-    async fn spawn_task(&self);
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+enum WorkKind {
+    Task,
+    Job,
+    EndlessJob,
 }
 
-impl Spawner for Mutex<Option<ThreadBlocker>> {
-    async fn spawn_task(&self) {
-        let state = self.lock().unwrap().take();
-        tokio::spawn(async move {
-            let _state = state;
-            std::future::pending::<()>().await
-        });
+#[tercet::interface]
+trait Spawner {
+    /// Returns once a task or blocking job that owns a `SlowFlusher` has started.
+    async fn spawn_work(&self, kind: WorkKind);
+}
+
+impl Spawner for mpsc::Sender<()> {
+    async fn spawn_work(&self, kind: WorkKind) {
+        let (state, (start_sender, start)) = (SlowFlusher(self.clone()), tokio::sync::oneshot::channel::<()>());
+        match kind {
+            WorkKind::Task => tokio::spawn(async move {
+                let _state = state;
+                drop(start_sender);
+                std::future::pending().await
+            }),
+            WorkKind::Job => tokio::task::spawn_blocking(move || drop((start_sender, state))),
+            WorkKind::EndlessJob => tokio::task::spawn_blocking(move || {
+                drop(start_sender);
+                std::thread::sleep(Duration::MAX)
+            }),
+        };
+        _ = start.await;
     }
 }
 
-/// A known bug (`journal/bugs/certificates-drain/objects-at-shutdown.md`).
+/// Its destructor is slow, and then sends a message.
+struct SlowFlusher(mpsc::Sender<()>);
+
+impl Drop for SlowFlusher {
+    fn drop(&mut self) {
+        std::thread::sleep(Duration::from_millis(200));
+        _ = self.0.send(());
+    }
+}
+
 #[tokio::test]
-#[should_panic(expected = "the shutdown has ended before the drop of a spawned task")]
-async fn shutdown_of_a_node_on_its_own_thread_drops_the_tasks_that_handlers_have_spawned() {
-    let (host, (release, receiver)) = (create_builder().start_on_thread().await.unwrap(), mpsc::channel());
-    let state = ThreadBlocker { block_count: Arc::default(), release: receiver.into() };
-    SpawnerRef::new(&host, Mutex::new(Some(state))).spawn_task().await.unwrap();
-    let mut shutdown = std::pin::pin!(host.shutdown_within(Duration::MAX));
-    // The timeout of `assert_shutdown_waits` is too short here: a slow shutdown would hide the bug.
-    let early_result = tokio::time::timeout(Duration::from_secs(30), &mut shutdown).await;
-    assert!(early_result.is_err(), "the shutdown has ended before the drop of a spawned task");
-    drop(release);
-    shutdown.await;
+async fn shutdown_of_a_node_on_its_own_thread_drops_the_tasks_that_handlers_have_spawned() -> Result<()> {
+    for (kind, timeout) in [(WorkKind::Task, Duration::ZERO), (WorkKind::Job, Duration::MAX)] {
+        let (host, (sender, receiver)) = (create_builder().start_on_thread().await?, mpsc::channel());
+        SpawnerRef::new(&host, sender).spawn_work(kind).await?;
+        host.shutdown_within(timeout).await;
+        assert_eq!(receiver.try_recv(), Ok(()), "the shutdown has ended before the drop of a spawned {kind:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn blocking_job_that_never_returns_delays_a_shutdown_only_until_its_timeout() -> Result<()> {
+    let host = create_builder().start_on_thread().await?;
+    SpawnerRef::new(&host, mpsc::channel().0).spawn_work(WorkKind::EndlessJob).await?;
+    tokio::time::timeout(Duration::from_secs(60), host.shutdown_within(Duration::ZERO)).await?;
+    Ok(())
 }
 
 #[tercet::interface]
