@@ -38,3 +38,17 @@ impl Maintenance {
         is_due
     }
 }
+
+/// By itself, glibc returns only the end of its heap. `malloc_trim` blocks every allocation while it visits the free chunks,
+/// for up to 0.1 ms a resident megabyte, so a larger heap keeps its free pages (`journal/bugs/driver-starvation/heap-trim.md`).
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[expect(unsafe_code)]
+pub(super) fn trim_small_heap() {
+    const MAX_RESIDENT_BYTES: usize = 256 << 20;
+    let statistics = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let resident_page_count = statistics.split(' ').nth(1).and_then(|count| count.parse::<usize>().ok());
+    if resident_page_count.is_some_and(|count| count <= MAX_RESIDENT_BYTES / rustix::param::page_size()) {
+        // SAFETY: `malloc_trim` is thread-safe and has no preconditions.
+        unsafe { nix::libc::malloc_trim(0) };
+    }
+}

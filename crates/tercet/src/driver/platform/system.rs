@@ -73,12 +73,9 @@ impl Platform for System {
         Entropy::system()
     }
 
-    /// By itself, glibc returns only the end of its heap (`journal/decisions/streams/stampede-transfers.md`).
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    #[expect(unsafe_code)]
     fn trim_heap(&self) {
-        // SAFETY: `malloc_trim` is thread-safe and has no preconditions.
-        _ = std::thread::Builder::new().spawn(|| unsafe { nix::libc::malloc_trim(0) });
+        _ = std::thread::Builder::new().spawn(crate::driver::maintenance::trim_small_heap);
     }
 
     fn descriptor_limit(&self) -> usize {
