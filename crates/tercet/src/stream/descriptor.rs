@@ -46,21 +46,18 @@ impl OpenFile {
         Self { file: Some(file.into()), permit: None }
     }
 
-    /// Runs `open_file` on the blocking pool. With a `demand`, it first waits for its share of half of the process's
-    /// descriptors, and then for a free descriptor while other streams hold some.
-    pub(super) async fn open<T: Send + 'static>(
+    /// Awaits `open_file`. With a `demand`, it first waits for its share of half of the process's descriptors, and then for
+    /// a free descriptor while other streams hold some.
+    pub(super) async fn open<T, F: Future<Output = io::Result<(File, T)>>>(
         demand: Option<Demand>,
-        open_file: impl Fn() -> io::Result<(File, T)> + Clone + Send + 'static,
+        open_file: impl Fn() -> F,
     ) -> io::Result<(Self, T)> {
-        let Some(demand) = demand else {
-            return run_job(move |_| open_file().map(|(file, value)| (Self::new(file), value))).await;
-        };
+        let Some(demand) = demand else { return open_file().await.map(|(file, value)| (Self::new(file), value)) };
         let limit = getrlimit(Resource::Nofile).current.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX);
         let budget = BUDGET.get();
         let permit = budget.semaphore.acquire(limit.div_ceil(2), demand).await;
         loop {
-            let open_file = open_file.clone();
-            match run_job(move |_| open_file()).await {
+            match open_file().await {
                 Ok((file, value)) => {
                     budget.open_count.fetch_add(1, Relaxed);
                     return Ok((Self { file: Some(file.into()), permit: Some(permit) }, value));
@@ -77,8 +74,12 @@ impl OpenFile {
 
     /// Opens `path` for reading, like [`Self::open`].
     pub(super) async fn open_path(demand: Option<Demand>, path: Arc<Path>) -> io::Result<(Self, Metadata)> {
-        Self::open(demand, move || File::open(&path).and_then(|file| file.metadata().map(|metadata| (file, metadata))))
-            .await
+        let open_file = |path| File::open(path).and_then(|file| file.metadata().map(|metadata| (file, metadata)));
+        let start_job = || {
+            let path = path.clone();
+            run_job(move |_| open_file(path))
+        };
+        Self::open(demand, start_job).await
     }
 
     /// Whether descriptors are plentiful, so that a file which could be opened again may stay open.

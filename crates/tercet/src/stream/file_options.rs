@@ -11,6 +11,7 @@ use super::descriptor::OpenFile;
 use super::file::{FileReader, add_path};
 use super::peer_semaphore::Demand;
 use super::{ByteStream, Origin, Source};
+use crate::Context;
 
 /// Creates streams of a range of a file, or of a file that does not change.
 ///
@@ -64,7 +65,23 @@ impl FileOptions {
 
     /// Opens the file at `path`, like [`ByteStream::open`].
     pub async fn open(self, path: impl AsRef<Path>) -> io::Result<ByteStream> {
-        let (path, caller) = (Arc::<Path>::from(path.as_ref()), Caller::find_current());
+        self.open_as(Caller::find_current(), path.as_ref().into()).await
+    }
+
+    /// Like [`open`](Self::open) in the handler of `context`, for a task that the handler has spawned.
+    pub async fn open_for_caller(self, context: &Context, path: impl AsRef<Path>) -> io::Result<ByteStream> {
+        self.open_as(Some(Caller { peer: context.caller, request: context.request_id }), path.as_ref().into()).await
+    }
+
+    /// Creates a stream of a regular file that is already open. It neither uses nor moves the file's position, so any
+    /// number of streams can share one `Arc<File>`.
+    pub fn create_stream(self, file: impl Into<Arc<File>>) -> io::Result<ByteStream> {
+        let file = OpenFile::new(file);
+        let metadata = file.metadata()?;
+        self.create_reader(file, &metadata).map(create_stream)
+    }
+
+    async fn open_as(self, caller: Option<Caller>, path: Arc<Path>) -> io::Result<ByteStream> {
         // Outside a handler, only a file that can be closed again waits, since the program may need all at once.
         let local_demand = self.is_immutable.then_some(Demand { peer: None, request: None, count: 1 });
         let demand = caller.map(|caller| caller.create_demand(1)).or(local_demand);
@@ -77,14 +94,6 @@ impl FileOptions {
             Ok(create_stream(reader))
         };
         create_stream.await.map_err(|error| add_path(error, &path))
-    }
-
-    /// Creates a stream of a regular file that is already open. It neither uses nor moves the file's position, so any
-    /// number of streams can share one `Arc<File>`.
-    pub fn create_stream(self, file: impl Into<Arc<File>>) -> io::Result<ByteStream> {
-        let file = OpenFile::new(file);
-        let metadata = file.metadata()?;
-        self.create_reader(file, &metadata).map(create_stream)
     }
 
     fn create_reader(self, file: OpenFile, metadata: &Metadata) -> io::Result<FileReader> {

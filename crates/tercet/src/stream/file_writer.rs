@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::future::poll_fn;
-use std::io::{self, Write};
+use std::io::{self, IoSlice, Write};
 use std::os::unix::fs::FileTypeExt;
 use std::sync::Arc;
 use std::task::Poll;
@@ -19,7 +19,7 @@ use super::relay::{REPORT_INTERVAL, Relay, Upstream};
 use super::writeback::Writeback;
 use crate::NodeId;
 
-/// Each job of the blocking pool costs two switches of threads, so a write takes up to about this much.
+/// Each job of the blocking pool costs two switches of threads, so a write takes up to this much.
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
 /// A pipe that is writable takes this much without blocking.
 const PIPE_WRITE_BYTES: usize = 4096;
@@ -63,8 +63,11 @@ impl FileWriter {
             if let Some(writeback) = &mut writeback {
                 writeback.reserve_bytes(batch_bytes, self.peer).await?;
             }
-            run_disk_job(self.peer, move |cancellation| write_to_regular_file(&file, &batch, is_shared, cancellation))
-                .await?;
+            let write_batch = move |cancellation: &Cancellation| match is_shared {
+                true => cancellation.run_effect(|| write_to_regular_file(&file, &batch)),
+                false => write_to_regular_file(&file, &batch),
+            };
+            run_disk_job(self.peer, write_batch).await?;
         }
         if let Some(writeback) = writeback {
             writeback.finish(self.peer).await?;
@@ -73,32 +76,40 @@ impl FileWriter {
     }
 }
 
-/// Waits for one chunk, and adds those that are ready. Returns `None` at the end of `stream`.
+/// Waits for one chunk, and adds those that are ready, up to `MAX_BATCH_BYTES`. Returns `None` at the end of `stream`.
 async fn read_batch(stream: &mut ByteStream, relay: &mut Relay) -> io::Result<Option<Vec<Bytes>>> {
-    let Some(chunk) = poll_fn(|context| relay.observe_source(|| stream.poll_chunk(context))).await? else {
-        return Ok(None);
-    };
-    let (mut batch_bytes, mut batch) = (chunk.len(), vec![chunk]);
-    while batch_bytes < MAX_BATCH_BYTES
-        && let Poll::Ready(Some(chunk)) =
-            poll_fn(|context| Poll::Ready(relay.observe_source(|| stream.poll_chunk(context)))).await?
-    {
-        batch_bytes += chunk.len();
-        batch.push(chunk);
-    }
-    Ok(Some(batch))
+    let (mut batch, mut free_bytes) = (Vec::new(), MAX_BATCH_BYTES);
+    poll_fn(|context| {
+        while free_bytes > 0 {
+            match relay.observe_source(|| stream.poll_chunk(context))? {
+                Poll::Ready(Some(mut chunk)) => {
+                    stream.0.unread = chunk.split_off(chunk.len().min(free_bytes));
+                    free_bytes -= chunk.len();
+                    batch.push(chunk);
+                }
+                Poll::Pending if batch.is_empty() => return Poll::Pending,
+                _ => break,
+            }
+        }
+        Poll::Ready(io::Result::Ok(()))
+    })
+    .await?;
+    Ok((!batch.is_empty()).then_some(batch))
 }
 
-fn write_to_regular_file(
-    mut file: &File,
-    batch: &[Bytes],
-    is_shared: bool,
-    cancellation: &Cancellation,
-) -> io::Result<()> {
-    batch.iter().flat_map(|chunk| chunk.chunks(MAX_BATCH_BYTES)).try_for_each(|bytes| match is_shared {
-        true => cancellation.run_effect(|| file.write_all(bytes)),
-        false => cancellation.check_active().and_then(|()| file.write_all(bytes)),
-    })
+/// One system call lets the file system allocate its pages in large units.
+fn write_to_regular_file(mut file: &File, batch: &[Bytes]) -> io::Result<()> {
+    let mut slices = Vec::from_iter(batch.iter().map(|chunk| IoSlice::new(chunk)));
+    let mut slices = &mut slices[..];
+    while !slices.is_empty() {
+        match file.write_vectored(slices) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Ok(length) => IoSlice::advance_slices(&mut slices, length),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }
 
 /// Also for a socket or device. The progress of its reader counts for `upstreams`, and a drop does not wait for that reader.

@@ -25,10 +25,13 @@ pub(super) async fn save_stream(
     let (target, caller) = (std::path::absolute(path)?, stream.find_caller());
     // One descriptor is the file's, and one its directory's.
     let demand = caller.map(|caller| caller.create_demand(2));
-    let creation = OpenFile::open(demand, move || Replacement::create(target.clone()));
-    let (file, replacement) = creation.await.map_err(|error| add_path(error, path))?;
-    let mut writer =
-        FileWriter { file: file.into(), is_shared: false, is_durable, peer: caller.map(|caller| caller.peer) };
+    let peer = caller.map(|caller| caller.peer);
+    let start_creation = || {
+        let target = target.clone();
+        run_disk_job(peer, |_| Replacement::create(target))
+    };
+    let (file, replacement) = OpenFile::open(demand, start_creation).await.map_err(|error| add_path(error, path))?;
+    let mut writer = FileWriter { file: file.into(), is_shared: false, is_durable, peer };
     let _guard = replacement.guard_temporary_path();
     let length = writer.write_stream(stream).await?;
     let FileWriter { file, peer, .. } = writer;

@@ -1,6 +1,7 @@
 //! Synchronizes a file while it is written, so that a slow disk slows the stream and the last synchronization is short.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,10 +16,10 @@ const MIN_WINDOW_BYTES: u64 = 1024 * 1024;
 /// A disk that keeps up is synchronized after this many bytes, and no more often, since each time flushes its cache.
 const STEP_BYTES: u64 = 32 * MIN_WINDOW_BYTES;
 const MAX_WINDOW_BYTES: u64 = 8 * STEP_BYTES;
-/// How much longer than the file's shortest synchronization that of a full window may take.
-const TARGET_DELAY: Duration = Duration::from_secs(1);
-/// A cache in the disk can make the first synchronizations faster than the later ones.
-const MAX_WINDOW_GROWTH: u64 = 4;
+/// The synchronization of a full window may take twice as long as the file's shortest one, with the difference in this range.
+const EXTRA_DELAY: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(1);
+/// Other uploads that start at the same time can make the first synchronizations faster than the later ones.
+const MAX_WINDOW_GROWTH: u64 = 2;
 
 /// Runs one synchronization at a time beside the writes.
 pub(super) struct Writeback {
@@ -86,7 +87,8 @@ impl Writeback {
     /// `min_duration` stands for the disk's latency, which a smaller window would not lower.
     fn record_synchronization(&mut self, byte_count: u64, duration: Duration) {
         self.min_duration = self.min_duration.min(duration);
-        let window_bytes = byte_count as f64 * (self.min_duration + TARGET_DELAY).div_duration_f64(duration);
+        let target = self.min_duration + self.min_duration.clamp(*EXTRA_DELAY.start(), *EXTRA_DELAY.end());
+        let window_bytes = byte_count as f64 * target.div_duration_f64(duration);
         let max_window_bytes = MAX_WINDOW_BYTES.min(MAX_WINDOW_GROWTH * self.window_bytes);
         self.window_bytes = (window_bytes as u64).clamp(MIN_WINDOW_BYTES, max_window_bytes);
     }
