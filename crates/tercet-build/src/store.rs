@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeSet, HashSet},
     fs::{self, File},
-    io::{self, Read, Seek, SeekFrom},
+    io::{self, Read},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tercet::{ByteStream, Node};
+use tercet::{ByteStream, FileOptions, Node};
 use tokio::{runtime::Runtime, sync::watch};
 use tokio_util::sync::CancellationToken;
 
@@ -159,13 +159,12 @@ impl Store {
     /// A corrupt or unreadable blob is reported as missing, so that the client uploads or builds it again.
     pub async fn read_blob(&self, digest: Digest, offset: u64) -> Result<ByteStream> {
         let (store, path) = (self.clone(), self.locate_file(digest));
-        self.access_files(move || {
+        let verify_file = move || {
             let Some(inode) = store.inspect_blob(digest)? else { return Err(BuildError::Missing(vec![digest])) };
-            match File::open(&path).and_then(|file| Ok((Digest::hash_reader(digest.function, &file)?, file))) {
-                Ok((actual_digest, mut file)) if actual_digest == digest => {
+            match File::open(&path).and_then(|file| Digest::hash_reader(digest.function, &file)) {
+                Ok(actual_digest) if actual_digest == digest => {
                     store.damaged_paths.lock().remove(&path);
-                    file.seek(SeekFrom::Start(offset))?;
-                    return Ok(ByteStream::from_file(file));
+                    return Ok(path);
                 }
                 Ok(_) => store.discard_blob(path, inode, None),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -173,8 +172,9 @@ impl Store {
                 Err(error) => return Err(error.into()),
             }
             Err(BuildError::Missing(vec![digest]))
-        })
-        .await
+        };
+        let path = self.access_files(verify_file).await?;
+        Ok(FileOptions::new().range(offset.min(digest.size)..digest.size).immutable(true).open(path).await?)
     }
 
     /// Stores `data` as the blob `digest`. A stream that fails, or has another digest, stores nothing.
@@ -239,9 +239,8 @@ impl Store {
                 Ok((create_content(upload.as_file())?, upload))
             })
             .await?;
-        data.write_to_file(upload.as_file().try_clone()?).await?;
+        data.write_to_file_and_sync(upload.as_file().try_clone()?).await?;
         self.access_files(move || {
-            upload.as_file().sync_all()?;
             let lock = store.rename_lock.lock();
             store.unsynced_paths.lock().push(path.clone());
             if is_replaceable(&path)? {

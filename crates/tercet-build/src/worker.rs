@@ -12,7 +12,7 @@ use std::{
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tercet::{ByteStream, NodeId, ReferenceError, ReferenceState, Remote};
+use tercet::{FileOptions, NodeId, ReferenceError, ReferenceState, Remote};
 use tokio::{
     sync::{Semaphore, watch},
     time::Instant,
@@ -348,8 +348,11 @@ async fn request_homes(giver: &GiverRef, digests: Vec<Digest>) -> HashMap<Digest
 }
 
 async fn upload_output(home: Option<&ShardRef>, blob: &mut Blob, path: PathBuf, output: &OutputRef) -> Result<()> {
-    let open_file =
-        async || Ok::<_, BuildError>(ByteStream::from_file(tokio::fs::File::open(&path).await?.into_std().await));
+    // The receiver checks the digest, so a second read would add nothing.
+    let open_file = async || {
+        let file = tokio::fs::File::open(&path).await?.into_std().await;
+        Ok::<_, BuildError>(FileOptions::new().immutable(true).create_stream(file)?)
+    };
     *blob = if let Some(home) = home
         && let Ok(stored_blob) = abandon_if_suspect(home, home.put(blob.digest, open_file().await?)).await
     {
