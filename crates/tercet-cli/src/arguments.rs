@@ -7,7 +7,7 @@ use tercet::{CallError, Node, Reference, RejectReason, Value};
 use crate::exit::Failure;
 use crate::json;
 use crate::target::{Target, read_argument};
-use crate::transfer::Transfers;
+use crate::transfer::{Transfers, Upload};
 
 /// Parses a JSON object, opens its files and obtains its references.
 pub async fn build_arguments(source: Option<&String>, node: &Node, transfers: &mut Transfers) -> Result<Value> {
@@ -18,11 +18,16 @@ pub async fn build_arguments(source: Option<&String>, node: &Node, transfers: &m
         bail!(r#"the arguments must be a JSON object by parameter name, such as '{{"job_id": 7}}'"#);
     }
     let mut references = Vec::new();
-    expand_tags(&mut arguments, &mut |value, tag, source| {
-        match tag {
-            json::FILE => *value = transfers.open_upload(source)?.into(),
-            json::MESSAGES => *value = Value::from_fields([(tag, transfers.open_messages(source)?.into())]),
-            _ => references.push((value, Target::parse(&read_argument(&source)?).context(json::REFERENCE)?)),
+    expand_tags(&mut arguments, &mut |value, tag, content| {
+        match (tag, content) {
+            (json::FILE, content) => *value = transfers.open_upload(Upload::parse(content)?)?.into(),
+            (json::MESSAGES, Value::String(path)) => {
+                *value = Value::from_fields([(tag, transfers.open_messages(path)?.into())]);
+            }
+            (_, Value::String(source)) => {
+                references.push((value, Target::parse(&read_argument(&source)?).context(json::REFERENCE)?));
+            }
+            _ => bail!("invalid {tag:?} object: expected a string"),
         }
         Ok(())
     })?;
@@ -66,7 +71,7 @@ pub fn expand_data_tags(value: &mut Value) -> Result<()> {
 /// Replaces tagged data in place, and passes each stream or reference, its tag and its source to `expand_attachment`.
 fn expand_tags<'a>(
     value: &'a mut Value,
-    expand_attachment: &mut impl FnMut(&'a mut Value, &str, String) -> Result<()>,
+    expand_attachment: &mut impl FnMut(&'a mut Value, &str, Value) -> Result<()>,
 ) -> Result<()> {
     if let Some((tag, content)) = take_tag(value) {
         *value = match (tag.as_str(), content) {
@@ -75,9 +80,7 @@ fn expand_tags<'a>(
             }
             (json::FLOAT, Value::String(text)) => Value::Float(text.parse().context("$float is not a number")?),
             (json::MAP, Value::Array(pairs)) => Value::Map(pairs.into_iter().map(split_pair).collect::<Result<_>>()?),
-            (json::FILE | json::MESSAGES | json::REFERENCE, Value::String(source)) => {
-                return expand_attachment(value, &tag, source);
-            }
+            (json::FILE | json::MESSAGES | json::REFERENCE, content) => return expand_attachment(value, &tag, content),
             _ => bail!(
                 "invalid {tag:?} object: expected $file, $messages, $reference, $bytes or $float with a string, or $map"
             ),

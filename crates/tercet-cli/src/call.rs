@@ -17,6 +17,8 @@ use crate::transfer::Transfers;
 
 const HELP: &str = r#"Values that JSON lacks:
   {"$file": "PATH"}         A stream of a file's bytes; - is standard input
+  {"$file": {"path": "PATH", "offset": N, "length": N, "immutable": true}}
+                            A range of it; an immutable file is read only once
   {"$messages": "PATH"}     A message stream of a file's JSON Lines; - is standard input
   {"$reference": "TARGET"}  A reference, from a URI, a certificate, @FILE or env:NAME
   {"$bytes": "BASE64"}      Binary data

@@ -1,20 +1,68 @@
 //! Streams from and to files, with progress bars.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Seek};
 use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::TryStreamExt;
 use futures_util::future::join_all;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
-use tercet::{ByteStream, StreamError};
+use tercet::{ByteStream, FileOptions, StreamError, Value};
 use tokio::sync::oneshot;
 
 use crate::destination::Destination;
 use crate::interrupt::PipeGuard;
 use crate::terminal::{STANDARD_STREAM, claim_standard_input};
+
+/// The content of a `$file` object.
+#[derive(Default)]
+pub struct Upload {
+    path: String,
+    offset: u64,
+    length: Option<u64>,
+    is_immutable: bool,
+}
+
+impl Upload {
+    pub fn parse(content: Value) -> Result<Self> {
+        const EXPECTED: &str = r#"expected a path, or {"path": PATH, "offset": N, "length": N, "immutable": BOOLEAN}"#;
+        let has_path = content.get("path").is_some();
+        let (mut upload, fields) = match content {
+            Value::String(path) => return Ok(Self { path, ..Self::default() }),
+            Value::Map(fields) if has_path => (Self::default(), fields),
+            _ => bail!("invalid $file: {EXPECTED}"),
+        };
+        for (name, value) in fields {
+            let Value::String(name) = name else { bail!("invalid $file: {EXPECTED}") };
+            let convert_count =
+                |count| u64::try_from(count).with_context(|| format!("invalid {name} {count} in $file"));
+            match (name.as_str(), value) {
+                ("path", Value::String(path)) => upload.path = path,
+                ("offset", Value::Integer(offset)) => upload.offset = convert_count(offset)?,
+                ("length", Value::Integer(length)) => upload.length = Some(convert_count(length)?),
+                ("immutable", Value::Bool(is_immutable)) => upload.is_immutable = is_immutable,
+                _ => bail!("invalid field {name:?} in $file: {EXPECTED}"),
+            }
+        }
+        Ok(upload)
+    }
+
+    /// `length` selects the range of a regular file, and declares the length of any other input.
+    fn create_stream(&self, mut file: File, is_regular: bool) -> io::Result<ByteStream> {
+        let Self { offset, length, is_immutable, .. } = *self;
+        if offset == 0 && !is_immutable && !(is_regular && length.is_some()) {
+            return Ok(declare_length(ByteStream::from_file(file), length));
+        }
+        // Standard input can be a file that was partly read.
+        let (options, start) =
+            (FileOptions::new().immutable(is_immutable), offset.saturating_add(file.stream_position().unwrap_or(0)));
+        length
+            .map_or(options.range(start..), |length| options.range(start..start.saturating_add(length)))
+            .create_stream(file)
+    }
+}
 
 /// The uploads and downloads of one command.
 pub struct Transfers {
@@ -32,14 +80,15 @@ impl Transfers {
         Self { pipe_guard, progress_bars: MultiProgress::new(), uploads: Vec::new(), input_error: Arc::default() }
     }
 
-    pub fn open_upload(&mut self, path: String) -> Result<ByteStream> {
-        let bytes = self.open_input(&path)?;
-        Ok(self.add_upload(path, bytes))
+    pub fn open_upload(&mut self, upload: Upload) -> Result<ByteStream> {
+        let bytes = self.open_input(&upload)?;
+        Ok(self.add_upload(upload.path, bytes))
     }
 
     /// Returns the frames of the messages in a file of JSON Lines.
     pub fn open_messages(&mut self, path: String) -> Result<ByteStream> {
-        let frames = crate::messages::encode_lines(self.open_input(&path)?, path.clone());
+        let bytes = self.open_input(&Upload { path: path.clone(), ..Upload::default() })?;
+        let frames = crate::messages::encode_lines(bytes, path.clone());
         Ok(self.add_upload(path, frames))
     }
 
@@ -62,11 +111,12 @@ impl Transfers {
 
     /// Returns the number of bytes written.
     pub async fn download_stream(&self, stream: ByteStream, destination: Destination) -> Result<u64> {
-        let progress_bar = self.add_progress_bar(&destination.name, None);
+        let progress_bar = self.add_progress_bar(&destination.name, stream.length());
         destination.write_stream(show_progress(stream, progress_bar)).await
     }
 
-    fn open_input(&self, path: &str) -> Result<ByteStream> {
+    fn open_input(&self, upload: &Upload) -> Result<ByteStream> {
+        let path = upload.path.as_str();
         let file = if path == STANDARD_STREAM {
             claim_standard_input()?.as_fd().try_clone_to_owned()?.into()
         } else {
@@ -74,15 +124,20 @@ impl Transfers {
         };
         let metadata = file.metadata()?;
         ensure!(!metadata.is_dir(), "$file {path:?} is a directory");
-        let progress_bar = self.add_progress_bar(path, metadata.is_file().then_some(metadata.len()));
-        let bytes = show_progress(ByteStream::from_file(file), progress_bar);
-        Ok(if metadata.is_file() { bytes } else { self.pipe_guard.guard_end(bytes) })
+        let bytes =
+            upload.create_stream(file, metadata.is_file()).with_context(|| format!("cannot read $file {path:?}"))?;
+        let (length, file_length) =
+            (bytes.length(), metadata.is_file().then(|| metadata.len().saturating_sub(upload.offset)));
+        let bytes = show_progress(bytes, self.add_progress_bar(path, length.or(file_length)));
+        Ok(declare_length(if metadata.is_file() { bytes } else { self.pipe_guard.guard_end(bytes) }, length))
     }
 
     fn add_upload(&mut self, path: String, source: ByteStream) -> ByteStream {
         let (input_error, context) = (self.input_error.clone(), format!("cannot upload {path:?}"));
         let record_error = move |error: &io::Error| _ = input_error.set(format!("{context}: {error}"));
-        let (stream, end) = ByteStream::from_stream(source.inspect_err(record_error)).observe_end();
+        let length = source.length();
+        let (stream, end) =
+            declare_length(ByteStream::from_stream(source.inspect_err(record_error)), length).observe_end();
         self.uploads.push((path, end));
         stream
     }
@@ -95,6 +150,10 @@ impl Transfers {
         let style = ProgressStyle::with_template(template).expect("the template is valid");
         self.progress_bars.add(progress_bar.with_style(style).with_message(name.escape_debug().to_string()))
     }
+}
+
+fn declare_length(stream: ByteStream, length: Option<u64>) -> ByteStream {
+    if let Some(length) = length { stream.with_length(length) } else { stream }
 }
 
 fn show_progress(stream: ByteStream, progress_bar: ProgressBar) -> ByteStream {

@@ -88,6 +88,11 @@ fn make_no_call_for_invalid_input() {
         ("@absent.json", "absent.json"),
         (r#"{"amount": 1, "data": {"$file": "absent.bin"}}"#, "absent.bin"),
         (r#"{"amount": 1, "data": {"$file": "."}}"#, "is a directory"),
+        (r#"{"amount": 1, "data": {"$file": {"offset": 1}}}"#, "expected a path"),
+        (r#"{"amount": 1, "data": {"$file": {"path": "service.uri", "size": 1}}}"#, r#"field "size""#),
+        (r#"{"amount": 1, "data": {"$file": {"path": "service.uri", "offset": -1}}}"#, "invalid offset -1"),
+        (r#"{"amount": 1, "data": {"$file": {"path": "service.uri", "length": 9999}}}"#, "0..9999 is not within"),
+        (r#"{"amount": 1, "data": {"$file": {"path": "/dev/null", "immutable": true}}}"#, "regular file"),
         (r#"{"amount": 1, "data": {"$fiel": "a"}}"#, "$fiel"),
         (r#"{"amount": 1, "data": {"$bytes": "!"}}"#, "base64"),
     ] {

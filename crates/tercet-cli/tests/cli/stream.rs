@@ -34,6 +34,27 @@ fn stream_from_standard_input_to_standard_output() {
 }
 
 #[test]
+fn upload_a_range_or_a_declared_length() {
+    let fixture = Fixture::start();
+    fixture.write_file("input.txt", "0123456789");
+    for (file, expected) in [
+        (json!({"path": "input.txt", "offset": 2, "length": 3}), "234"),
+        (json!({"path": "input.txt", "offset": 7, "immutable": true}), "789"),
+        (json!({"path": "-", "length": 5}), "piped"),
+    ] {
+        let arguments = json!({"data": {"$file": file}}).to_string();
+        let command = ["call", "@service.uri", "echo_stream", &arguments, "--output", "-"];
+        assert_eq!(
+            fixture.run_with_input(&command, if file["path"] == "-" { "piped" } else { "" }).expect_text(),
+            expected
+        );
+    }
+    let arguments = r#"{"data": {"$file": {"path": "-", "length": 6}}}"#;
+    let command = ["call", "@service.uri", "echo_stream", arguments, "--output", "output.txt"];
+    fixture.run_with_input(&command, "piped").expect_failure(5, "declared length is 6 bytes");
+}
+
+#[test]
 fn finish_an_upload_that_outlasts_its_call() {
     let fixture = Fixture::start();
     fixture.write_file("input.txt", vec![b'x'; 5_000_000]);
