@@ -11,6 +11,7 @@ mod fork;
 mod hosting;
 mod interrupt;
 mod logging;
+mod main_thread;
 mod messages;
 mod node;
 mod notifier;
@@ -45,6 +46,7 @@ mod _native {
         hosting::{Description, RequestQueue, set_builtin_interception},
         interrupt::{InterruptWatch, is_network_socket},
         logging::open_log_socket,
+        main_thread::call_in_main_thread,
         messages::{MessageReader, MessageWriter},
         node::{NativeNode, NodeKey, load_uri, save_uri},
         notifier::Notifier,

@@ -9,13 +9,14 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
+use pyo3::types::PyTuple;
 use tercet::{Address, Config, ConfigError, Node, NodeId, StartError, Uri};
 use tercet_proto::redact_secrets;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::error::{Error, to_value_error};
-use crate::exit::{collect_elements, extract_path, is_exiting};
+use crate::exit::{call_python, collect_elements, extract_path, is_exiting};
 use crate::fork::ProcessLocal;
 use crate::operation::{NONE, Operation};
 use crate::received_value::ReceivedValue;
@@ -142,8 +143,8 @@ impl NativeNode {
         })?)
     }
 
-    #[pyo3(signature = (timeout=None))]
-    fn shutdown(&self, timeout: Option<Duration>) -> PyResult<Operation> {
+    /// The first thread that gets the operation's result calls `on_completion`.
+    fn shutdown(&self, timeout: Option<Duration>, on_completion: Py<PyAny>) -> PyResult<Operation> {
         if self.inner.is_inherited() {
             return Ok(Operation::completed());
         }
@@ -159,8 +160,21 @@ impl NativeNode {
             if !is_exiting() {
                 _ = tokio::time::timeout(node.config().shutdown_timeout, guards.closed()).await;
             }
-            Ok(NONE)
+            Ok(ShutdownCompletion(on_completion))
         })?)
+    }
+}
+
+/// Converts to the result of its function.
+struct ShutdownCompletion(Py<PyAny>);
+
+impl<'py> IntoPyObject<'py> for ShutdownCompletion {
+    type Target = PyAny;
+    type Output = Bound<'py, PyAny>;
+    type Error = PyErr;
+
+    fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
+        call_python(self.0.bind(py), PyTuple::empty(py))
     }
 }
 

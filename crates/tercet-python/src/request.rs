@@ -1,6 +1,7 @@
 //! An incoming call, from its arrival in Python to its reply.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -12,11 +13,13 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::error::{Error, NotExecutedError};
+use crate::exit::extract_path;
 use crate::fork::ProcessLocal;
 use crate::operation::{NONE, Operation};
 use crate::pending_result::{PendingResult, measure_value};
 use crate::received_value::ReceivedValue;
 use crate::result_memory::ResultMemory;
+use crate::stream::{ByteStream, create_file_options};
 use crate::value::to_pending_result;
 
 /// The time that a call needs besides its method's duration, for its result to reach the caller.
@@ -246,6 +249,20 @@ impl Context {
     #[getter]
     fn is_cancelled(&self) -> Result<bool, Error> {
         Ok(self.0.get()?.is_cancelled())
+    }
+
+    /// Opens a regular file like `ByteStream.from_file`, but waits while the caller's streams hold their share of the
+    /// process's file descriptors.
+    #[pyo3(signature = (path, *, offset = 0, length = None, immutable = false))]
+    fn open_file(
+        &self,
+        #[pyo3(from_py_with = extract_path)] path: PathBuf,
+        offset: u64,
+        length: Option<u64>,
+        immutable: bool,
+    ) -> PyResult<Operation> {
+        let (context, options) = (self.0.get()?.clone(), create_file_options(offset, length, immutable));
+        Ok(Operation::spawn(async move { ByteStream::from_opened(options.open_for_caller(&context, path).await) })?)
     }
 
     /// Waits until `is_cancelled` is true.

@@ -13,6 +13,7 @@ use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, StreamExt};
 use pyo3::prelude::*;
 use tercet::__private::Upstream;
+use tercet::FileOptions;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 
 use crate::error::Error;
@@ -34,6 +35,9 @@ pub const CONSUMED: Error = Error::Usage("the stream was already sent, read, sav
 #[pyclass(module = "tercet", frozen)]
 pub struct ByteStream {
     inner: PollSlot<tercet::ByteStream>,
+    /// The number of bytes that its sender has declared, including those already read, or None.
+    #[pyo3(get)]
+    length: Option<u64>,
     is_received: bool,
     is_pipe: bool,
     upstream: Option<Upstream>,
@@ -48,6 +52,10 @@ type StopConsumer = Arc<dyn Fn() + Send + Sync>;
 impl ByteStream {
     pub fn from_received(stream: tercet::ByteStream) -> Self {
         Self { is_received: true, ..Self::from_local(stream) }
+    }
+
+    pub fn from_opened(result: io::Result<tercet::ByteStream>) -> Result<Self, Error> {
+        result.map(Self::from_local).map_err(|error| Error::File(error.kind(), error.to_string()))
     }
 
     pub fn check_sendable(&self) -> Result<(), Error> {
@@ -68,6 +76,7 @@ impl ByteStream {
     pub fn from_local(stream: tercet::ByteStream) -> Self {
         Self {
             upstream: stream.find_upstream(),
+            length: stream.length(),
             inner: PollSlot::new(stream),
             is_received: false,
             is_pipe: false,
@@ -129,8 +138,23 @@ impl ByteStream {
     }
 
     /// Opens a file as a stream. Its bytes do not pass through Python.
+    ///
+    /// `offset` and `length` select a range of a regular file. `immutable` declares that the file does not change until
+    /// the stream ends: it is then read once instead of twice, and holds no descriptor while those are scarce.
     #[staticmethod]
-    fn from_file(py: Python<'_>, #[pyo3(from_py_with = extract_path)] path: PathBuf) -> Result<Self, Error> {
+    #[pyo3(signature = (path, *, offset = 0, length = None, immutable = false))]
+    fn from_file(
+        py: Python<'_>,
+        #[pyo3(from_py_with = extract_path)] path: PathBuf,
+        offset: u64,
+        length: Option<u64>,
+        immutable: bool,
+    ) -> PyResult<Self> {
+        let options = create_file_options(offset, length, immutable);
+        if options != FileOptions::new() {
+            let runtime = ensure_runtime()?;
+            return Ok(Self::from_opened(py.detach(|| runtime.block_on(options.open(&path))))?);
+        }
         let open_file = || {
             let file = File::open(&path)?;
             match file.metadata()? {
@@ -144,10 +168,12 @@ impl ByteStream {
         Ok(Self { is_pipe, ..Self::from_local(stream) })
     }
 
-    /// Returns a writer, and a stream of the bytes that are written to it.
+    /// Returns a writer, and a stream of the bytes that are written to it. With a `length`, any other count fails it.
     #[staticmethod]
-    fn pipe() -> (ByteWriter, Self) {
+    #[pyo3(signature = (*, length = None))]
+    fn pipe(length: Option<u64>) -> (ByteWriter, Self) {
         let (writer, stream) = tercet::ByteStream::pipe();
+        let stream = if let Some(length) = length { stream.with_length(length) } else { stream };
         (ByteWriter { inner: PollSlot::new(writer), is_busy: Arc::default() }, Self::from_local(stream))
     }
 
@@ -210,6 +236,11 @@ impl ByteStream {
     fn __anext__(&self, py: Python<'_>) -> PyResult<Operation> {
         Ok(Operation::new(self.read_next(py)?.map(|chunk| chunk?.ok_or(Error::EndOfIteration))))
     }
+}
+
+pub fn create_file_options(offset: u64, length: Option<u64>, is_immutable: bool) -> FileOptions {
+    let options = FileOptions::new().immutable(is_immutable);
+    length.map_or(options.range(offset..), |length| options.range(offset..offset.saturating_add(length)))
 }
 
 /// The writing half of `ByteStream.pipe`. Unless `finish` completes, the receiver gets an error instead of the end.

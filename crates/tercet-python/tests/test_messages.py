@@ -277,7 +277,6 @@ def test_blocking_generator_that_is_closed_before_its_first_message_does_not_loo
         next(stream, None)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it cannot be told from an exhausted generator")
 def test_generator_that_is_closed_before_its_stream_exists_does_not_look_complete() -> None:
     generator = (index for index in range(1000))
     generator.close()
@@ -285,11 +284,14 @@ def test_generator_that_is_closed_before_its_stream_exists_does_not_look_complet
         next(tercet.MessageStream(generator), None)
 
 
-async def test_exhausted_generator_is_an_empty_source() -> None:
+async def test_generator_without_messages_is_an_empty_source_unless_it_has_already_ended() -> None:
+    for source in ((index for index in range(0)), generate_messages([])):
+        assert [message async for message in tercet.MessageStream(source)] == []
     generator, async_generator = (index for index in range(0)), generate_messages([])
     assert (next(generator, None), await anext(async_generator, None)) == (None, None)
     for source in (generator, async_generator):
-        assert [message async for message in tercet.MessageStream(source)] == []
+        with pytest.raises(ValueError, match="already closed or exhausted"):
+            tercet.MessageStream(source)
 
 
 @pytest.mark.parametrize("read_count", [0, 1])

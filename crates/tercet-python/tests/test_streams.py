@@ -25,6 +25,51 @@ async def test_file_is_uploaded_and_downloaded(service, tmp_path, length):
     assert await (await service.open_file(path=str(source))).read_all() == data
 
 
+class FileStore:
+    @tercet.method
+    async def open(self, context: tercet.Context, path: str, options: dict[str, int]) -> tercet.ByteStream:
+        return await context.open_file(path, **options)
+
+    @tercet.method
+    async def measure(self, data: tercet.ByteStream) -> list[object]:
+        return [data.length, await data.read_all()]
+
+
+@pytest.mark.parametrize(
+    ("options", "start", "end", "length"),
+    [
+        ({}, 0, None, None),
+        ({"offset": 7}, 7, None, None),
+        ({"offset": 7, "length": 300_000}, 7, 300_007, 300_000),
+        ({"offset": 7, "immutable": True}, 7, None, 399_993),
+        ({"length": 0}, 0, 0, 0),
+    ],
+)
+async def test_range_of_a_file_arrives_with_its_declared_length(tmp_path, options, start, end, length):
+    data, path = random.Random(1).randbytes(400_000), tmp_path / "source"
+    path.write_bytes(data)
+    async with tercet.Node() as node:
+        store = node.host(FileStore())
+        assert await store.measure(data=tercet.ByteStream.from_file(path, **options)) == [length, data[start:end]]
+        stream = await store.open(path=str(path), options=options)
+        assert (stream.length, await stream.read_all()) == (length, data[start:end])
+
+
+def test_invalid_range_is_refused(tmp_path):
+    with pytest.raises(OSError, match="is not within the file's"):
+        tercet.ByteStream.from_file(__file__, offset=1, length=2**64 - 1)
+    with pytest.raises(FileNotFoundError, match="absent"):
+        tercet.ByteStream.from_file(tmp_path / "absent", immutable=True)
+
+
+async def test_pipe_fails_unless_it_gets_its_declared_length(service):
+    writer, stream = tercet.ByteStream.pipe(length=4)
+    call = service.hash_stream(data=stream)
+    await writer.write(b"abc")
+    await writer.finish()
+    assert "declared length is 4 bytes" in (await call)["Err"]
+
+
 async def test_pipe_sends_generated_chunks(service):
     writer, stream = tercet.ByteStream.pipe()
     call = service.hash_stream(data=stream)

@@ -1,11 +1,14 @@
 """Calls that wait for a thread, and the release of threads and descriptors."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import os
+import sqlite3
 import threading
 import time
 from collections.abc import AsyncIterator
+from pathlib import Path
 
 import pytest
 
@@ -437,7 +440,6 @@ def test_call_waits_once_for_the_finalizers_of_many_objects(monkeypatch: pytest.
     assert sum(map(bool, timeouts)) <= 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another thread drops the objects of a closed event loop")
 def test_objects_of_a_closed_loop_are_dropped_in_its_thread() -> None:
     threads, references = [], []
 
@@ -451,6 +453,49 @@ def test_objects_of_a_closed_loop_are_dropped_in_its_thread() -> None:
     with tercet.Node() as node:
         asyncio.run(host_session(node))
     assert threads == [threading.current_thread()]
+
+
+@pytest.mark.parametrize("trigger", ["shutdown", "release_then_shutdown", "release"])
+@pytest.mark.parametrize("is_main_thread", [True, False])
+def test_finalizer_can_commit_to_sqlite_after_its_loop_has_closed(
+    tmp_path: Path, trigger: str, is_main_thread: bool
+) -> None:
+    class Journal:
+        def __init__(self) -> None:
+            self.connection = sqlite3.connect(tmp_path / "journal")
+            self.connection.execute("CREATE TABLE entries (value)")
+
+        @tercet.method
+        async def append(self) -> None:
+            self.connection.execute("INSERT INTO entries VALUES (7)")
+
+        def __del__(self) -> None:
+            self.connection.commit()
+            self.connection.close()
+
+    async def host_journal() -> None:
+        references.append(node.host(Journal()))
+        await references[0].append()
+
+    def read_entries() -> list[tuple[int]]:
+        with contextlib.closing(sqlite3.connect(tmp_path / "journal")) as connection:
+            return connection.execute("SELECT * FROM entries").fetchall()
+
+    def run_program() -> None:
+        asyncio.run(host_journal())
+        if trigger != "shutdown":
+            references.clear()
+        deadline = time.monotonic() + 30
+        while trigger == "release" and not read_entries():
+            assert time.monotonic() < deadline
+            if not is_main_thread:
+                node.host(Worker())
+        node.shutdown().wait()
+
+    node, references = tercet.Node(), []
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        run_program() if is_main_thread else executor.submit(run_program).result()
+    assert read_entries() == [(7,)]
 
 
 @pytest.mark.parametrize("loop_state", ["none", "running", "stopping"])

@@ -6,10 +6,11 @@
 - **Cause:** The sender checked a generator only after a message. A closed `MessageStream` ends its iteration like a complete one.
 - **Fix:** It checks before each message, and asks a `MessageStream` whether it was complete. A second stream of the same generator or
   `MessageStream` raises `ValueError`, because a repetition can begin before the first stream has closed its source.
-- **Cost:** Other iterators may be reusable, so they are not checked. A generator that the program closed before it created the stream
-  cannot be told from an exhausted one, and is empty; failing both broke programs that read a header first
-  (`test_exhausted_generator_is_an_empty_source`).
-  `test_generator_that_is_closed_before_its_stream_exists_does_not_look_complete` is expected to fail.
+- **Cost:** Other iterators may be reusable, so they are not checked.
+- **Later (K32):** A generator that the program had closed before it created the stream was still sent as complete and empty, because Python
+  cannot tell it from an exhausted one: `gi_frame` and `inspect.getgeneratorstate` are the same for both. Both now raise `ValueError` when the
+  stream is created. The price is paid by a program that reads a header with `next(generator, None)` and gets none: it must pass `[]`. That error is
+  immediate and says so, whereas the other case lost every message in silence. A generator that has only yielded its last item still works.
 - **Test:** `crates/tercet-python/tests/test_messages.py`: `test_generator_is_the_source_of_one_stream`,
   `test_stream_is_the_source_of_one_relay`, `test_generator_that_is_closed_before_its_first_message_does_not_look_complete`,
   `test_blocking_generator_that_is_closed_before_its_first_message_does_not_look_complete`,

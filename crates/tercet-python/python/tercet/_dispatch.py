@@ -16,7 +16,7 @@ from tercet._errors import ForkedProcessError
 from tercet._event_loop import get_driver
 from tercet._finalizers import FinalizerQueue
 from tercet._handlers import HostedObject, run_builtin_method
-from tercet._native import NativeNode, Reference, Request, RequestQueue
+from tercet._native import NativeNode, Reference, Request, RequestQueue, call_in_main_thread
 from tercet._thread_pool import ThreadPool
 
 _MAX_BUILTIN_THREAD_COUNT = 8
@@ -24,17 +24,27 @@ _MAX_SPARE_TASK_COUNT = 32
 _LOOP_POLL_INTERVAL_SECONDS = 0.005
 
 
-def _find_loop(objects: dict[int | None, HostedObject], object_key: int | None) -> asyncio.AbstractEventLoop | None:
-    """It does not keep the object, which must be finalized in the thread that drops it."""
-    return getattr(objects.get(object_key), "loop", None)
-
-
-def _drop_objects(
-    objects: dict[int | None, HostedObject], is_selected: Callable[[asyncio.AbstractEventLoop | None], bool]
-) -> None:
+def _drop_objects(objects: dict[int | None, HostedObject], is_selected: Callable[[HostedObject], bool]) -> None:
+    """It keeps no object, since each must be finalized in the thread that drops it."""
     for object_key in list(objects):
-        if is_selected(_find_loop(objects, object_key)):
+        if _check_object(objects, object_key, is_selected):
             objects.pop(object_key, None)
+
+
+def _check_object(
+    objects: dict[int | None, HostedObject], object_key: int | None, condition: Callable[[HostedObject], bool]
+) -> bool:
+    return (hosted := objects.get(object_key)) is not None and condition(hosted)
+
+
+def _has_running_loop(hosted: HostedObject) -> bool:
+    return hosted.loop is not None and hosted.loop.is_running()
+
+
+def _is_bound_to_live_thread(hosted: HostedObject) -> bool:
+    """`def` methods run in any thread, so only an object with `async def` methods can be bound to one."""
+    has_async_methods = any(method.is_async for method in hosted.interface.methods.values())
+    return has_async_methods and hosted.loop_thread is not None and hosted.loop_thread.is_alive()
 
 
 class Dispatcher:
@@ -53,6 +63,9 @@ class Dispatcher:
         self._loop_dispatchers: dict[asyncio.AbstractEventLoop, _LoopDispatcher] = {}
         self._is_shutting_down = False
         self._shutdown_loops: set[asyncio.AbstractEventLoop] = set()
+        self._shutdown_threads: set[threading.Thread] = set()
+        # Released objects that wait for the thread of their event loop.
+        self._deferred_keys: set[int] = set()
         self._node = node
         threading.Thread(target=self._serve_events, name="tercet-dispatcher", daemon=True).start()
 
@@ -66,15 +79,32 @@ class Dispatcher:
     def record_shutdown(self) -> None:
         """The shutdown may block the current event loop, so it must not wait for that loop's finalizers."""
         self._is_shutting_down = True
+        self._shutdown_threads.add(threading.current_thread())
         with suppress(RuntimeError):
             self._shutdown_loops.add(asyncio.get_running_loop())
 
-    def drop_loop_objects(self) -> None:
-        """Drops the objects of the current event loop, after the node has stopped."""
-        with suppress(RuntimeError, ForkedProcessError):
+    def drop_released_objects(self) -> None:
+        """Drops the objects that were released after this thread's event loop had stopped serving them."""
+        thread = threading.current_thread()
+        with suppress(ForkedProcessError):
+            for object_key in self._deferred_keys.copy():
+                self._node.check_process()
+                if _check_object(self._objects, object_key, lambda hosted: hosted.loop_thread is thread):
+                    self._deferred_keys.discard(object_key)
+                    self._objects.pop(object_key, None)
+
+    def drop_final_objects(self) -> None:
+        """Drops the objects that were left to the thread that waits for the shutdown."""
+        with suppress(ForkedProcessError):
             self._node.check_process()
+            _drop_objects(self._objects, self._is_left_to_shutdown)
+            self._drop_loop_objects()
+
+    def _drop_loop_objects(self) -> None:
+        """Drops the objects of the current event loop, after the node has stopped."""
+        with suppress(RuntimeError):
             current_loop = asyncio.get_running_loop()
-            _drop_objects(self._objects, lambda loop: loop is current_loop)
+            _drop_objects(self._objects, lambda hosted: hosted.loop is current_loop)
 
     def _get_loop_dispatcher(self, loop: asyncio.AbstractEventLoop) -> "_LoopDispatcher":
         dispatcher = self._loop_dispatchers.get(loop)
@@ -97,23 +127,40 @@ class Dispatcher:
         completions = {loop: threading.Event() for loop in self._loop_dispatchers.copy() if loop.is_running()}
         for loop, completion in completions.items():
             with suppress(RuntimeError):  # It was closed meanwhile.
-                loop.call_soon_threadsafe(self.drop_loop_objects)
+                loop.call_soon_threadsafe(self._drop_loop_objects)
                 loop.call_soon_threadsafe(completion.set)
-        _drop_objects(self._objects, lambda loop: loop not in completions)
+        _drop_objects(
+            self._objects, lambda hosted: not (hosted.loop in completions or self._is_left_to_shutdown(hosted))
+        )
         for loop, completion in completions.items():
             while loop.is_running() and loop not in self._shutdown_loops and not completion.is_set():
                 completion.wait(_LOOP_POLL_INTERVAL_SECONDS)
-        _drop_objects(self._objects, lambda loop: not (loop and loop.is_running()))
+        _drop_objects(
+            self._objects, lambda hosted: not (_has_running_loop(hosted) or self._is_left_to_shutdown(hosted))
+        )
 
-    def _is_left_to_loop(self, object_key: int) -> bool:
-        """Whether a released object waits for `_drop_remaining_objects`, because its loop outlives its dispatcher."""
-        loop = _find_loop(self._objects, object_key)
-        return self._is_shutting_down and loop is not None and loop.is_running()
+    def _is_left_to_shutdown(self, hosted: HostedObject) -> bool:
+        """Whether the thread that has started the shutdown ran the object's event loop, which has stopped."""
+        return hosted.loop_thread in self._shutdown_threads and not _has_running_loop(hosted)
+
+    def _defer_release(self, object_key: int) -> bool:
+        """Returns whether a released object, whose loop no longer serves it, is left to that loop's thread."""
+        if _check_object(self._objects, object_key, _is_bound_to_live_thread):
+            self._deferred_keys.add(object_key)
+            if _check_object(self._objects, object_key, lambda hosted: hosted.loop_thread is threading.main_thread()):
+                call_in_main_thread(self.drop_released_objects)
+            elif loop := getattr(self._objects.get(object_key), "loop", None):
+                with suppress(RuntimeError):  # It is closed.
+                    loop.call_soon_threadsafe(self.drop_released_objects)
+            return True
+        return self._is_shutting_down and _check_object(
+            self._objects, object_key, lambda hosted: _has_running_loop(hosted) or self._is_left_to_shutdown(hosted)
+        )
 
     def _handle_events(self, events: list[object]) -> bool:
         """Returns False once the node has stopped."""
         # A released object has no request left.
-        object_keys = [event for event in events if isinstance(event, int) and not self._is_left_to_loop(event)]
+        object_keys = [event for event in events if isinstance(event, int) and not self._defer_release(event)]
         if released := [self._objects.pop(object_key, None) for object_key in object_keys]:
             self._finalizers.take_objects(released)
         for event in events:
@@ -184,7 +231,7 @@ class _LoopDispatcher:
             await asyncio.sleep(0)  # Lets the handlers run even if the queue is never empty.
             demand = self._used_spare_task_count + self.queue.has_events()
             spare_task_count = min(2 * demand, _MAX_SPARE_TASK_COUNT)
-        _drop_objects(self._objects, lambda loop: loop is asyncio.get_running_loop())
+        _drop_objects(self._objects, lambda hosted: hosted.loop is asyncio.get_running_loop())
 
     async def _run_spare_task(self) -> None:
         """Handles an event that arrived after this task was created, which saves an iteration of the event loop.

@@ -4,6 +4,7 @@ import asyncio
 import contextvars
 import itertools
 import logging
+import threading
 import traceback
 import types
 from collections.abc import Callable, Coroutine, Generator
@@ -35,6 +36,7 @@ class HostedObject:
             if any(method.is_async for method in self.interface.methods.values()):
                 message = f"{type(target).__qualname__} has async methods; host it from a running event loop"
                 raise RuntimeError(message) from None
+        self.loop_thread = threading.current_thread() if self.loop else None
         self._target = target
         # Threads do not share their variables, whose values can be mutable, as `decimal`'s context is.
         self._variables = _object_variables.get(contextvars.copy_context() if self.loop else contextvars.Context())

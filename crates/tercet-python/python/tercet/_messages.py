@@ -57,8 +57,10 @@ class MessageStream(MessageReader, Generic[T]):
         self._set_frames(frames)
         if _has_ended(source):
             _claim_source(source)
-            writer.finish()
-        elif isinstance(source, AsyncIterable):
+            raise ValueError(
+                f"{source!r} was already closed or exhausted; use [] as the source of an empty MessageStream"
+            )
+        if isinstance(source, AsyncIterable):
             get_driver()  # Without an event loop, `source` stays unused.
             _SourceTask(_claim_source(aiter(source)), writer)
         else:

@@ -67,6 +67,8 @@ class Node:
     def host(self, target: object) -> Reference:
         """Returns a reference to `target`, which the node keeps until every reference to it is released."""
         hosted = HostedObject(target)
+        if self._dispatcher:
+            self._dispatcher.drop_released_objects()
         with self._lock_dispatcher() as dispatcher:
             return dispatcher.host_object(hosted)
 
@@ -121,23 +123,19 @@ class Node:
     def _start_shutdown(self, timeout: timedelta | None) -> Operation[None]:
         if self._dispatcher:
             self._dispatcher.record_shutdown()
-        return self._node.shutdown(timeout)
+        return self._node.shutdown(timeout, self._dispatcher.drop_final_objects if self._dispatcher else lambda: None)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, exception_type: object, exception: object, traceback: object) -> None:
         self._shut_down_after(exception).wait()
-        if self._dispatcher:
-            self._dispatcher.drop_loop_objects()
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, exception_type: object, exception: object, traceback: object) -> None:
         await self._shut_down_after(exception)
-        if self._dispatcher:
-            self._dispatcher.drop_loop_objects()
 
     def _shut_down_after(self, exception: object) -> Operation[None]:
         # `asyncio.run` delivers Ctrl-C as a cancellation.
