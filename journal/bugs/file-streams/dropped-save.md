@@ -14,8 +14,9 @@
     `block_in_place` does not help: it panics on a current-thread runtime, and elsewhere still blocks the task that polls the handler.
   - Restoring the earlier file on a drop. No system call renames only if the target is still a given file, so this can overwrite a
     file that another writer has confirmed. A reader may also have seen the new file already, and have confirmed it to someone.
+  - Exchanging the two names (`RENAME_EXCHANGE`), and exchanging them back on a drop. That is the same restoration, with the same two faults.
 
-  The drop therefore waits for a rename that is under way, and changes nothing afterwards. Python's cancellation can be delayed, so
+  This is K30, and it is a limit. The drop therefore waits for a rename that is under way, and changes nothing afterwards. Python's cancellation can be delayed, so
   [there it is exact](../python-streams/cancelled-save-outcome.md).
 - **Test:** `tests/api/files.rs`: `dropped_save_does_not_replace_a_later_file`, `dropped_write_does_not_change_a_later_file`.
   `save_that_is_dropped_after_its_last_job_leaves_the_earlier_file` is expected to fail.
