@@ -49,7 +49,7 @@ fn pause_of_a_role_appears_in_its_phase_and_in_no_other() {
         let fault = format!("fault=[{{ at_s = 1, kind = 'pause', target = '{target}', share = 1, length_s = 1.5 }}]");
         let breakdown = run_grid(&["--set", &fault], "affected");
         assert_only_phase_delayed(&breakdown, "job", expected_phase, 200.0);
-        assert_eq!(breakdown["slow_jobs"][0]["phase"], expected_phase);
+        assert_eq!(breakdown["slowest"][0]["phase"], expected_phase);
     }
 }
 

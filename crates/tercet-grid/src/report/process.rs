@@ -5,7 +5,7 @@ use std::{collections::HashMap, time::Duration};
 use anyhow::{Context, Result};
 
 use super::{
-    breakdown::{SchedulerTimes, TimedJob, list_job_phases},
+    breakdown::{SchedulerTimes, TimedOperation, list_job_phases},
     histogram::Latency,
     reclaim::Holdings,
     recovery::record_recovery_job,
@@ -225,9 +225,11 @@ impl<'a, 'b> Process<'a, 'b> {
         self.scorer.score_operation(operation, Quantity::AllReady, all_ready);
         if let (AssignmentOutcome::Ready(job), Some(latency)) = (&outcome, all_ready) {
             let times = SchedulerTimes { scheduled, start: assignment.send_time, reply_arrival: end };
-            let (phases, slowest_host) = (list_job_phases(&times, job, has_same_clock), job.timing.slowest_host);
-            self.scorer
-                .score_job_phases(operation, TimedJob { latency, phases, scheduler: self.node, worker, slowest_host });
+            let (phases, host) = (list_job_phases(&times, job, has_same_clock), job.timing.slowest_host);
+            self.scorer.score_job_phases(
+                operation,
+                TimedOperation { latency, phases, scheduler: Some(self.node), worker, host },
+            );
         }
         if let Class::Stampede(index) = class {
             let offset = scheduled.saturating_sub(exposure.plan.stampedes[index as usize].start);

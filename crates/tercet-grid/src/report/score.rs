@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use super::{
-    breakdown::{Hardware, Subject, TimedJob, list_artifact_phases},
+    breakdown::{Hardware, Subject, TimedOperation, list_artifact_phases},
     exposure::Exposure,
     histogram::Latency,
     summary::{Counter, Quantity, Scope, Summary},
@@ -82,10 +82,9 @@ impl<'a> Scorer<'a> {
     }
 
     /// Adds a successful job to the breakdown.
-    pub fn score_job_phases(&mut self, operation: Operation, job: TimedJob) {
+    pub fn score_job_phases(&mut self, operation: Operation, job: TimedOperation) {
         let Some(scope) = self.find_breakdown_scope(operation) else { return };
         let (plan, breakdown) = (self.exposure.plan, &mut self.summary.breakdown);
-        breakdown.record_phases(scope, Subject::Job, job.latency, &job.phases);
         if let Scope::Stampede(index) = scope {
             breakdown.record_completions(
                 scope,
@@ -93,14 +92,14 @@ impl<'a> Scorer<'a> {
                 &job.phases,
             );
         }
-        breakdown.slow_jobs.entry(scope).or_default().record_job(plan, job);
+        breakdown.record_phases(plan, scope, Subject::Job, job);
     }
 
-    /// Adds an artifact of `byte_count` bytes between `nodes` to the breakdown.
+    /// Adds an artifact of `byte_count` bytes between `worker` and `host` to the breakdown.
     pub fn score_artifact_phases(
         &mut self,
         operation: Operation,
-        nodes: [NodeIndex; 2],
+        nodes @ [worker, host]: [NodeIndex; 2],
         byte_count: u64,
         latency: Latency,
         details: Option<&ArtifactDetails>,
@@ -112,7 +111,8 @@ impl<'a> Scorer<'a> {
         if let (Some(latency), Some(details)) = (latency, details) {
             let subject = if details.is_upload { Subject::Upload } else { Subject::Download };
             let phases = list_artifact_phases(&details.recording.phases, latency);
-            self.summary.breakdown.record_phases(scope, subject, latency, &phases);
+            let transfer = TimedOperation { latency, phases, scheduler: None, worker, host: Some(host) };
+            self.summary.breakdown.record_phases(self.exposure.plan, scope, subject, transfer);
         }
     }
 

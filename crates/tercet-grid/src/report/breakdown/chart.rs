@@ -25,7 +25,7 @@ impl Breakdown {
     fn list_limit_bars(&self) -> Vec<Bar> {
         let bars = self.limits.iter().filter_map(|row| {
             let share = row.ratio.0?.recip().min(1.0);
-            let excess = ("over the limit".to_owned(), 1.0 - share, format!("{} times the limit", row.ratio));
+            let excess = ("over the limit".to_owned(), 1.0 - share, format!("{} times", row.ratio));
             let segments = vec![("limit".to_owned(), share, format!("{} ms", row.limit_ms)), excess];
             Some(Bar { label: format!("{}: {} ms", row.subject, row.actual_ms), segments })
         });
@@ -46,7 +46,9 @@ impl Breakdown {
             create_bar("all jobs", Subject::Job, |row| row.mean_ms),
             create_bar("slowest 1% of jobs", Subject::Job, |row| row.slowest_mean_ms),
             create_bar("downloads", Subject::Download, |row| row.mean_ms),
+            create_bar("slowest 1% of downloads", Subject::Download, |row| row.slowest_mean_ms),
             create_bar("uploads", Subject::Upload, |row| row.mean_ms),
+            create_bar("slowest 1% of uploads", Subject::Upload, |row| row.slowest_mean_ms),
         ];
         bars.into_iter().flatten().collect()
     }
@@ -67,8 +69,9 @@ impl Breakdown {
 }
 
 fn render_bars(title: &str, bars: &[Bar]) -> Markup {
-    /// The least share of a bar in which a segment's text fits.
-    const MIN_LABELED_SHARE: f64 = 0.07;
+    /// The least shares of a bar in which a segment's text fits, and in which its name fits too.
+    const MIN_LABELED_SHARE: f64 = 0.08;
+    const MIN_NAMED_SHARE: f64 = 0.25;
     let names = bars.iter().flat_map(|bar| &bar.segments).map(|(name, ..)| name).unique();
     html! {
         @if !bars.is_empty() {
@@ -79,6 +82,7 @@ fn render_bars(title: &str, bars: &[Bar]) -> Markup {
                     div.bar {
                         @for (name, share, text) in &bar.segments {
                             div data-name=(name) style={ "width: " (format_share(Some(*share))) } title={ (name) ": " (text) } {
+                                @if *share >= MIN_NAMED_SHARE { (name) ": " }
                                 @if *share >= MIN_LABELED_SHARE { (text) }
                             }
                         }

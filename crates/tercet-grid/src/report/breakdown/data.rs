@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     links::LinkId,
-    slow_jobs::SlowJobs,
+    slowest::SlowOperations,
     time_shares::{ProcessGroup, Times},
     timeline::Timeline,
 };
@@ -30,6 +30,10 @@ pub enum Subject {
     Upload,
 }
 
+impl Subject {
+    pub const ALL: [Self; 3] = [Self::Job, Self::Download, Self::Upload];
+}
+
 display_as_serialized!(Subject);
 
 /// What a histogram of the breakdown holds. An index is that of a size class.
@@ -51,7 +55,7 @@ pub enum Measure {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct BreakdownData {
     pub histograms: BTreeMap<(Scope, Measure), Histogram>,
-    pub slow_jobs: BTreeMap<Scope, SlowJobs>,
+    pub slowest: BTreeMap<(Scope, Subject), SlowOperations>,
     /// Over the scored period.
     pub node_times: BTreeMap<NodeIndex, Times>,
     /// By machine index. Only a run with a stampede needs them.
@@ -78,7 +82,7 @@ impl BreakdownData {
 
     pub fn merge(&mut self, other: Self) {
         merge_maps(&mut self.histograms, other.histograms, |target, source| target.merge(&source));
-        merge_maps(&mut self.slow_jobs, other.slow_jobs, SlowJobs::merge);
+        merge_maps(&mut self.slowest, other.slowest, SlowOperations::merge);
         self.node_times.extend(other.node_times);
         self.process_timelines.extend(other.process_timelines);
         self.machine_timelines.extend(other.machine_timelines);

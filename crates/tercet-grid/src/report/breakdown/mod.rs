@@ -9,7 +9,7 @@ mod data;
 mod limit;
 mod links;
 mod phases;
-mod slow_jobs;
+mod slowest;
 mod tables;
 mod time_shares;
 mod timeline;
@@ -28,7 +28,7 @@ use crate::plan::{NodeIndex, Plan};
 pub use artifacts::{Hardware, find_slower_rate};
 pub use data::{BreakdownData, Measure, Subject};
 pub use phases::{SchedulerTimes, list_artifact_phases, list_job_phases};
-pub use slow_jobs::TimedJob;
+pub use slowest::TimedOperation;
 
 /// The shortest period over which shares are computed. It is the sampler's shortest interval.
 const MIN_PERIOD: Duration = Duration::from_millis(100);
@@ -49,7 +49,7 @@ pub struct Breakdown {
     pub artifact_limit_method: String,
     pub time_shares: Vec<time_shares::TimeShareRow>,
     pub links: Vec<links::LinkRow>,
-    pub slow_jobs: Vec<slow_jobs::SlowJobRow>,
+    pub slowest: Vec<slowest::SlowestRow>,
 }
 
 /// A node or a machine.
@@ -108,7 +108,7 @@ impl Context<'_> {
             artifact_limit_method: self.describe_artifact_limit(),
             time_shares: if has_own_period { self.create_time_share_rows() } else { Vec::new() },
             links: if has_own_period { self.create_link_rows() } else { Vec::new() },
-            slow_jobs: self.create_slow_job_rows(),
+            slowest: Subject::ALL.into_iter().flat_map(|subject| self.create_slowest_rows(subject)).collect(),
         }
     }
 

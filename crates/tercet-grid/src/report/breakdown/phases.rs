@@ -7,9 +7,11 @@ use serde::Serialize;
 use super::{
     Context,
     data::{BreakdownData, Measure, Subject},
+    slowest::TimedOperation,
 };
 use crate::{
     measure::{Phase, Phases, ReadyJob},
+    plan::Plan,
     report::{histogram::Histogram, number::Number, summary::Scope},
 };
 
@@ -22,7 +24,7 @@ pub struct PhaseRow {
     pub p50_ms: Number,
     pub p99_ms: Number,
     pub mean_ms: Number,
-    /// The mean over the slowest 1% of jobs.
+    /// The mean over the slowest 1% of jobs, or of a stampede's transfers.
     pub slowest_mean_ms: Number,
 }
 
@@ -62,11 +64,15 @@ pub fn list_artifact_phases(recorded: &Phases, duration: Duration) -> Phases {
 }
 
 impl BreakdownData {
-    pub fn record_phases(&mut self, scope: Scope, subject: Subject, total: Duration, phases: &Phases) {
-        self.record_duration(scope, Measure::Total(subject), total);
-        phases
-            .iter()
-            .for_each(|(phase, duration)| self.record_duration(scope, Measure::Phase(subject, phase), duration));
+    pub fn record_phases(&mut self, plan: &Plan, scope: Scope, subject: Subject, operation: TimedOperation) {
+        self.record_duration(scope, Measure::Total(subject), operation.latency);
+        for (phase, duration) in operation.phases.iter() {
+            self.record_duration(scope, Measure::Phase(subject, phase), duration);
+        }
+        // The slowest of other artifacts are just the largest.
+        if subject == Subject::Job || matches!(scope, Scope::Stampede(_)) {
+            self.slowest.entry((scope, subject)).or_default().record_operation(plan, operation);
+        }
     }
 
     /// Records when a job that was scheduled `offset` after the start of its stampede had finished each phase.
@@ -92,22 +98,23 @@ impl Context<'_> {
     }
 
     pub fn create_phase_rows(&self) -> Vec<PhaseRow> {
-        let slowest_jobs = self.list_slowest_jobs();
         let create_row = |subject, phase: Option<Phase>, histogram: &Histogram| {
-            let durations =
-                slowest_jobs.iter().map(|job| phase.map_or(job.latency, |phase| job.phases.get_duration(phase)));
-            let slowest_mean = durations.sum::<Duration>().checked_div(slowest_jobs.len() as u32);
+            let slowest = self.list_slowest_operations(subject);
+            let durations = slowest
+                .iter()
+                .map(|operation| phase.map_or(operation.latency, |phase| operation.phases.get_duration(phase)));
+            let slowest_mean = durations.sum::<Duration>().checked_div(slowest.len() as u32);
             PhaseRow {
                 subject,
                 phase,
                 p50_ms: Number(histogram.get_quantile_ms(0.5)),
                 p99_ms: Number(histogram.get_quantile_ms(0.99)),
                 mean_ms: Number(histogram.get_mean_ms()),
-                slowest_mean_ms: Number::from_duration(slowest_mean.filter(|_| subject == Subject::Job)),
+                slowest_mean_ms: Number::from_duration(slowest_mean),
             }
         };
         let mut rows = Vec::new();
-        for subject in [Subject::Job, Subject::Download, Subject::Upload] {
+        for subject in Subject::ALL {
             let totals = self.data.histograms.get(&(self.scope, Measure::Total(subject)));
             rows.extend(totals.map(|histogram| create_row(subject, None, histogram)));
             let phases = self.list_phase_histograms(subject);

@@ -25,7 +25,7 @@ impl Breakdown {
             self.create_artifact_table(),
             self.create_time_share_table(),
             self.create_link_table(),
-            self.create_slow_job_table(),
+            self.create_slowest_table(),
         ];
         tables.into_iter().filter(|table| !table.rows.is_empty()).collect()
     }
@@ -116,23 +116,29 @@ impl Breakdown {
         Table::new(format!("Link use, {}", self.format_period()), header, 1, rows)
     }
 
-    fn create_slow_job_table(&self) -> Table {
-        let rows = self.slow_jobs.iter().flat_map(|row| {
+    fn create_slowest_table(&self) -> Table {
+        let rows = self.slowest.iter().flat_map(|row| {
             row.locations.iter().enumerate().map(move |(index, location)| {
                 let get_share =
                     |select_share: fn(TimeShares) -> f64| format_share(location.time_shares.map(select_share));
-                let [phase, job_count, phase_ms] = match index {
-                    0 => [row.phase.to_string(), row.job_count.to_string(), row.phase_p50_ms.to_string()],
+                let [subject, phase, count, phase_ms] = match index {
+                    0 => [
+                        row.subject.to_string(),
+                        row.phase.to_string(),
+                        row.count.to_string(),
+                        row.phase_p50_ms.to_string(),
+                    ],
                     _ => Default::default(),
                 };
                 format_row![
+                    subject,
                     phase,
-                    job_count,
+                    count,
                     phase_ms,
                     location.role,
                     location.location,
-                    format_share(Some(location.share_of_slow_jobs)),
-                    format_share(Some(location.share_of_all_jobs)),
+                    format_share(Some(location.share_of_slow)),
+                    format_share(Some(location.share_of_all)),
                     get_share(|shares| shares.waiting_for_core),
                     get_share(|shares| shares.hypervisor),
                     get_share(|shares| shares.idle),
@@ -140,18 +146,19 @@ impl Breakdown {
             })
         });
         let header = &[
+            "subject",
             "phase",
-            "jobs",
+            "count",
             "its p50 ms",
             "role",
             "where",
-            "of these jobs",
-            "of all jobs",
+            "of these",
+            "of all",
             "waiting for a core",
             "hypervisor",
             "idle",
         ];
-        Table::new("The slowest 1% of jobs, by the phase that most exceeded its median", header, 1, rows)
+        Table::new("The slowest 1%, by the phase that most exceeded its median", header, 2, rows)
     }
 
     pub(super) fn format_period(&self) -> String {

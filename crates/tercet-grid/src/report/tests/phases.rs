@@ -79,11 +79,11 @@ fn slowest_jobs_name_their_phase_and_their_node_or_machine() {
             create_phase_log(fast_jobs.chain([create_job(WORKER, Some(Phase::HostQueue))])),
             create_phase_log(slow_jobs),
         ];
-        let rows = &judge_logs(&plan, logs).breakdowns[0].slow_jobs;
-        let phases: Vec<_> = rows.iter().map(|row| (row.phase, row.job_count)).collect();
+        let rows = &judge_logs(&plan, logs).breakdowns[0].slowest;
+        let phases: Vec<_> = rows.iter().map(|row| (row.phase, row.count)).collect();
         assert_eq!(phases, [(Phase::Handshake, 4), (Phase::HostQueue, 1)]);
         assert_eq!(
-            (rows[0].locations[0].location.as_str(), rows[0].locations[0].share_of_slow_jobs),
+            (rows[0].locations[0].location.as_str(), rows[0].locations[0].share_of_slow),
             (expected_location, 1.0)
         );
     }

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::{
-    measure::{ArtifactDetails, Recording},
+    measure::{ArtifactDetails, Phase, Recording},
     workload::{Baseline, ReadMode},
 };
 
@@ -88,6 +88,8 @@ fn link_use_counts_the_progress_of_unfinished_transfers() {
     let limit = breakdown.limits.iter().find(|row| row.subject == "whole stampede").unwrap();
     assert_eq!(limit.bounds[0].method, "10 MB on the shard's link of 16 Mbit/s");
     assert_close(limit.ratio.0, 6.0);
+    let (slowest, last_worker) = (breakdown.slowest.last().unwrap(), plan.stampedes[0].recipients[9]);
+    assert_eq!((slowest.phase, &slowest.locations[0].location), (Phase::Transfer, &format!("worker-{last_worker}")));
     let downloads = breakdown.completions.iter().find(|row| row.step == "download").unwrap();
     assert_close(downloads.p90_ms.0, 5000.0);
     assert_close(downloads.last_ms.0, 30_000.0);
