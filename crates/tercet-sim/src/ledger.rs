@@ -108,6 +108,9 @@ pub struct Ledger {
     pub methods: FxHashMap<CallId, usize>,
     /// The calls that break their reference if they are refused.
     pub detached_calls: Vec<CallId>,
+    /// The calls that must have started before the key does.
+    pub prerequisites: FxHashMap<CallId, Vec<CallId>>,
+    pub started_calls: FxHashSet<CallId>,
     histories: Vec<History>,
     last_id: u64,
     /// The history index and record index of each event that [`Ledger::complete_event`] may amend.

@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tercet_proto::{CallId, MethodName, OutgoingCall};
+use tercet_proto::{CallId, MethodName, OutgoingCall, Prerequisite};
 
 use crate::attempt::AttemptShare;
 use crate::context::{CallLifetime, NestedCall};
 use crate::driver::CallTimer;
 use crate::payload::{Encoded, Received};
+use crate::prerequisites::CallScope;
 use crate::telemetry::Observation;
 use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, Remote, UnknownReason};
 
@@ -153,6 +154,8 @@ struct UntypedCall {
     /// Whether the program has taken `pipelined`.
     is_pipelined: AtomicBool,
     parent: Option<CallLifetime>,
+    /// Present if it has a parent.
+    scope: Option<CallScope>,
     observation: Option<Box<Observation>>,
     cancels_on_drop: bool,
     timer: CallTimer,
@@ -201,6 +204,7 @@ impl UntypedCall {
             pipelined: None,
             is_pipelined,
             parent,
+            scope: None,
             observation,
             cancels_on_drop: false,
             timer: CallTimer::default(),
@@ -219,6 +223,9 @@ impl UntypedCall {
         arguments: Result<Encoded, String>,
     ) -> Result<Stage, RejectReason> {
         let (node, shared) = (target.node(), target.node().shared());
+        let start = self.parent.as_ref().map(|parent| parent.lock_prerequisites().start_call(shared, target.id()));
+        let prerequisites;
+        (self.scope, prerequisites) = start.unzip();
         let metadata = self.observation.as_mut().map(|observation| observation.start_call()).transpose()?;
         let find_callee = || shared.lock().endpoint.reference(target.id()).callee_id();
         let arguments = arguments.and_then(|arguments| arguments.prepare_gifts_for(node, find_callee));
@@ -239,6 +246,7 @@ impl UntypedCall {
                 timeout: nested.as_ref().map(NestedCall::compute_timeout).or(timeout),
                 returns_reference: method.returns_reference,
                 metadata: metadata.unwrap_or_default(),
+                prerequisites: prerequisites.unwrap_or_default(),
             };
             let (id, pipelined) = state.endpoint.reference(target.id()).start_call(call)?;
             // The parent may have been cancelled since the check above.
@@ -323,18 +331,31 @@ impl UntypedCall {
         result
     }
 
+    /// If this is a pipelined, nested call that continues after its drop, makes its handler's later calls depend on it.
+    fn register_prerequisite(&self, create: impl FnOnce() -> Option<Prerequisite>) {
+        if let (Some(parent), Some(scope)) = (&self.parent, self.scope)
+            && !self.cancels_on_drop
+            && self.is_pipelined.load(Relaxed)
+            && let Some(prerequisite) = create()
+        {
+            parent.lock_prerequisites().insert(self.node.shared(), scope, prerequisite);
+        }
+    }
+
     /// Stops waiting for the outcome. With `reads_refusal`, returns a refusal or timeout that has already occurred.
     fn release(&mut self, reads_refusal: bool) -> Option<CallError> {
         let shared = self.node.shared();
         let refusal = match mem::replace(&mut self.stage, Stage::Ended) {
             Stage::Ended => return None,
             Stage::Refused(refusal) => {
+                self.register_prerequisite(|| (!reads_refusal).then(Prerequisite::create_dropped));
                 refusal.report_end(reads_refusal || self.cancels_on_drop || self.parent.is_some());
                 reads_refusal.then_some(CallError::NotExecuted(refusal.reason))
             }
             Stage::Pending { id, slot_index, .. } => {
                 let (outcome, refusal) = shared.update(|state| {
                     let refusal = if reads_refusal { state.endpoint.call(id).take_refusal() } else { None };
+                    self.register_prerequisite(|| state.endpoint.call(id).create_prerequisite());
                     match (&refusal, &self.parent) {
                         (Some(error), _) => state.calls.remove_observers(id, Some(error)),
                         (None, None) if !self.cancels_on_drop => state.endpoint.call(id).detach(),

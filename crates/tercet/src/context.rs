@@ -5,12 +5,13 @@ use std::task::{self, Poll, ready};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use slab::Slab;
 use tercet_proto::{CallHandle, CallId, RequestId, Time};
 use tokio::sync::watch;
 use tokio_stream::wrappers::WatchStream;
 
+use crate::prerequisites::PrerequisiteTable;
 use crate::shared::Shared;
 use crate::{Metadata, Node, NodeId, RequestError};
 
@@ -119,6 +120,8 @@ struct LifetimeState {
     /// Locked after a partition, never before one.
     #[debug(skip)]
     nested_calls: Mutex<Slab<(Weak<Shared>, CallId)>>,
+    #[debug(skip)]
+    prerequisites: Mutex<PrerequisiteTable>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -136,7 +139,7 @@ pub(crate) enum StatusChange {
 impl CallLifetime {
     pub(crate) fn new(shared: &Shared, deadline: Option<Time>, is_cancelled: bool) -> Self {
         let status = watch::Sender::new(CallStatus { deadline: convert_deadline(shared, deadline), is_cancelled });
-        Self(Arc::new(LifetimeState { status, nested_calls: Mutex::default() }))
+        Self(Arc::new(LifetimeState { status, nested_calls: Mutex::default(), prerequisites: Mutex::default() }))
     }
 
     pub(crate) fn apply_change(&self, shared: &Shared, change: StatusChange) {
@@ -163,6 +166,10 @@ impl CallLifetime {
     pub(crate) fn has_ended(&self) -> bool {
         let CallStatus { deadline, is_cancelled } = self.get_status();
         is_cancelled || deadline.is_some_and(|deadline| deadline <= tokio::time::Instant::now().into_std())
+    }
+
+    pub(crate) fn lock_prerequisites(&self) -> MutexGuard<'_, PrerequisiteTable> {
+        self.0.prerequisites.lock()
     }
 
     fn get_status(&self) -> CallStatus {

@@ -58,6 +58,7 @@ mod node;
 mod object;
 mod own_thread;
 mod payload;
+mod prerequisites;
 mod process_local;
 mod reconnecting;
 mod reference;

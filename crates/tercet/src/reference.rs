@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
-use tercet_proto::{Gift, RacyLazy, ReferenceHandle, ReferenceId};
+use tercet_proto::{Gift, Prerequisite, RacyLazy, ReferenceHandle, ReferenceId};
 
 use crate::attempt::Attempt;
 use crate::context::CallLifetime;
@@ -126,7 +126,14 @@ impl Reference {
 
     /// Fails if no gift can be made of this clone.
     pub(crate) fn check_grant(&self) -> Result<(), ReferenceError> {
-        self.options().grant_error.as_deref().cloned().map_or(Ok(()), Err)
+        let ReferenceOptions { parent, grant_error, .. } = self.options();
+        if let Some(parent) = parent {
+            let (_, prerequisites) = parent.lock_prerequisites().start_call(self.node().shared(), self.id());
+            if prerequisites.iter().any(Prerequisite::is_dropped) {
+                return Err(ReferenceError::CallDropped);
+            }
+        }
+        grant_error.as_deref().cloned().map_or(Ok(()), Err)
     }
 
     pub(crate) fn to_gift(&self) -> Gift {

@@ -126,8 +126,9 @@ pub trait Remote: Clone + Send + Sync + 'static {
     /// handler's call is cancelled, so are those that were not [detached](crate::Call::detach), and the streams in their
     /// results fail. Calls that are made after that cancellation or the deadline are not executed.
     ///
-    /// Dropping such a call cancels it, unless it was [pipelined](crate::Call::pipeline). In both cases later calls and
-    /// gifts proceed if it is not executed, so await or detach a call that they rely on. See
+    /// Dropping such a call cancels it, and later calls and gifts proceed if it is not executed. A call that was
+    /// [pipelined](crate::Call::pipeline) continues after its drop. If that one is not executed, neither are the later
+    /// calls and gifts with the same context on the same reference; those of other handlers proceed. See
     /// [`NestedCallError`](crate::NestedCallError) for an example.
     #[must_use = "only calls on the returned reference have the context"]
     fn with_context(&self, context: &Context) -> Self {

@@ -7,7 +7,12 @@
   drop cancels it, as in 0.2.0, and no call depends on one that the program has cancelled.
 - **Failed attempt:** [Detaching the call](pipeline-with-context.md). It then ran after its deadline, or broke a reference that
   all handlers share. A client chooses that deadline, so any client could break the reference for the others.
-- **Open:** Only the later calls of the same handler should fail. They may already be at the host, which has one queue for a
-  reference and its clones, so that needs a dependency between single calls in the protocol.
-- **Workaround:** Await the `Call`, or `ready()` of the pipelined reference, before a call that relies on it.
-- **Test:** `tests/api/deadlines.rs`: `dropped_nested_call_that_was_pipelined_is_not_skipped` is expected to fail.
+- **Fix:** A call can name earlier calls as its prerequisites, and the host refuses it if it has dropped one. A handler's nested calls name
+  the pipelined calls that it has dropped on the same reference. The refusal is an ordinary one, so gifts, detached calls and decisions need no new rule.
+- **Rejected:** Keeping the later calls at the holder until the answer. That needs no change to the wire, but costs a round trip, stops the
+  other handlers' calls behind them, and lets their gifts time out. Expiring the later calls before the `Decide` fails if the host has
+  already been allowed to skip the call.
+- **Wrong guess:** One prerequisite for each call, as a chain. Two calls in one expression are dropped together, and neither depends on the other.
+- **Cost:** One byte in each call.
+- **Tests:** `rpc/tests/prerequisites.rs`, and in `tests/api/deadlines.rs` `dropped_nested_call_that_was_pipelined_is_not_skipped` and
+  `dropped_nested_call_that_was_pipelined_stops_only_the_later_calls_of_its_handler`.

@@ -84,6 +84,9 @@ define_error! {
             /// The time for which calls were waiting at the host.
             delay: Duration,
         },
+        /// The same handler has pipelined and dropped an earlier call of `with_context` on this reference, which was not executed.
+        #[error("an earlier pipelined call of the same handler on this reference was not executed")]
+        11 => PrerequisiteDropped,
     }
 }
 

@@ -94,6 +94,8 @@ pub struct OutgoingCall {
     pub returns_reference: bool,
     /// At most 8 KiB that the host receives beside the arguments.
     pub metadata: Box<[u8]>,
+    /// Earlier calls on the same reference, without which this one is not executed. A host of release 0.3.0 ignores them.
+    pub prerequisites: Vec<super::Prerequisite>,
 }
 
 /// A call whose handler must start now.

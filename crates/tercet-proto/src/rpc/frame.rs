@@ -169,9 +169,11 @@ pub(super) struct CallFrame<'a> {
     pub promise: Option<ReferenceNumber>,
     pub metadata: &'a [u8],
     pub message: Message<'a>,
+    /// The host refuses the call if it has dropped the one at any of these positions, or if one is not an earlier call's.
+    pub prerequisites: Vec<Position>,
 }
 
-wire_struct!(CallFrame<'a> { reference, method, flags, timeout, made_at, promise, metadata, message });
+wire_struct!(CallFrame<'a> { reference, method, flags, timeout, made_at, promise, metadata, message, prerequisites = Vec::new() });
 
 /// A receiver ignores the bits that it does not know.
 #[derive(Clone, Copy, Default)]

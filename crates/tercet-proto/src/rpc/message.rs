@@ -23,6 +23,8 @@ pub(super) const MAX_ENCODED_MESSAGE_BYTES: usize =
 /// The size of the table entries behind a call, and behind a reference in it.
 const CALL_OVERHEAD_BYTES: usize = 512;
 const REFERENCE_OVERHEAD_BYTES: usize = 512;
+/// The charge for each prerequisite of a call.
+pub(super) const PREREQUISITE_BYTES: usize = 64;
 
 /// The streams, and then a large payload, take the sender's next channel IDs.
 pub(super) struct Message<'a> {

@@ -35,7 +35,7 @@ pub use self::certificate::Certificate;
 pub use self::endpoint::{ConnectionHandle, Deliveries, Endpoint, ReferenceHandle, RequestHandle, StreamHandle};
 pub use self::event::*;
 pub use self::grant::Grant;
-pub use self::holder::{CallHandle, ForeignGift};
+pub use self::holder::{CallHandle, ForeignGift, Prerequisite};
 pub use self::ids::{CallId, ObjectKey, ReferenceId, Refusal, RequestId, RevokerId};
 pub use self::partition::{PartitionMessage, Phase};
 pub use crate::stream::StreamId;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tercet_check::{Event, Outcome, ReferenceId};
-use tercet_proto::{CallError, CallId, IncomingMessage, OutgoingCall, RejectReason};
+use tercet_proto::{CallError, CallId, IncomingMessage, OutgoingCall, Prerequisite, RejectReason};
 
 use super::message::{Role, create_message, find_description, record_large_payload};
 use super::reference::Origin;
@@ -168,7 +168,9 @@ impl Application {
         self.references[index].call_count += 1;
         let pipelined_name =
             world.random.draw_bool(program.pipelining).then(|| ReferenceId(world.ledger.allocate_id()));
-        let call = self.create_call(world, name, pipelined_name);
+        let prerequisites = self.select_prerequisites(world, target.id, name);
+        let is_detachable = prerequisites.is_empty() && pipelined_name.is_none();
+        let call = OutgoingCall { prerequisites, ..self.create_call(world, name, pipelined_name) };
         self.recent_reference = Some(target.name);
         world.record_progress(name);
         if let Some(host) = self.find_host(world, target.id).filter(|_| target.is_confirmed()) {
@@ -203,13 +205,16 @@ impl Application {
             world.ledger.add_dependency(Operation::Handoff(reference), Operation::Call(name));
             world.ledger.add_dependency(Operation::Handoff(reference), Operation::Handoff(name.reference));
             self.insert_reference(world, pipelined_id.expect("returns_reference is set"), reference, Origin::Promise);
+            let prerequisites = self.prerequisites.entry(target.id).or_default();
+            prerequisites.drain(..prerequisites.len().saturating_sub(1));
+            prerequisites.extend(self.endpoint.call(id).create_prerequisite().map(|own| (name, own)));
         }
         self.unpolled_calls.insert(id, None);
         let deadline = world.timeline.now + world.scenario.timeouts().call_timeout;
         let last_use = if world.random.draw_bool(program.deliberate_failure) {
             world.ledger.permit_failure(Operation::Call(name));
             world.random.choose_item([CallUse::Cancel, CallUse::ShortenTimeout])
-        } else if has_default_timeout && pipelined_name.is_none() && world.random.draw_bool(program.detachment) {
+        } else if has_default_timeout && is_detachable && world.random.draw_bool(program.detachment) {
             world.random.choose_item([CallUse::Detach { deadline }, CallUse::Drop { deadline }])
         } else {
             CallUse::Await
@@ -223,6 +228,23 @@ impl Application {
             self.use_call(world, id, name, last_use);
         }
         self.start_streams(world, &streams);
+    }
+
+    /// Every third call depends on the last two pipelined calls of its reference.
+    fn select_prerequisites(
+        &self,
+        world: &mut World,
+        target: tercet_proto::ReferenceId,
+        call: tercet_check::CallId,
+    ) -> Vec<Prerequisite> {
+        let selected = self.prerequisites.get(&target).filter(|_| call.position % 3 == 1);
+        let (earlier_calls, prerequisites): (Vec<_>, _) = selected.into_iter().flatten().cloned().unzip();
+        for &earlier in &earlier_calls {
+            world.ledger.add_dependency(Operation::Call(call), Operation::Start(earlier));
+            world.ledger.add_dependency(Operation::Start(call), Operation::Start(earlier));
+        }
+        world.ledger.prerequisites.insert(call, earlier_calls);
+        prerequisites
     }
 
     /// Builds a call, and records it after its gifts, since a fence excludes the call that carries the gift.

@@ -57,6 +57,10 @@ impl Application {
         let (description, program) = (find_description(world, &request.message.payload), world.scenario.program);
         let call = description.call;
         assert!(!world.ledger.failed_references.contains(&call.reference), "{call} starts through a failed reference");
+        for earlier in world.ledger.prerequisites.get(&call).into_iter().flatten() {
+            assert!(world.ledger.started_calls.contains(earlier), "{call} starts without its prerequisite {earlier}");
+        }
+        world.ledger.started_calls.insert(call);
         let object = *self.shared.borrow().objects.get(&request.object).expect("no call starts on a released object");
         let caller = world.scenario.find_node(request.caller);
         // An application error leaves the pipelined reference without a target.

@@ -55,6 +55,8 @@ pub struct Application {
     detached_calls: BTreeMap<tercet_check::CallId, Duration>,
     /// The number of calls that each reference makes once it has capacity.
     floods: BTreeMap<ReferenceId, usize>,
+    /// The latest pipelined calls of each reference, on which some later calls depend.
+    prerequisites: BTreeMap<ReferenceId, Vec<(tercet_check::CallId, tercet_proto::Prerequisite)>>,
     handlers: BTreeMap<RequestId, handler::Handler>,
     streams: BTreeMap<StreamId, stream::Stream>,
 }
@@ -93,6 +95,7 @@ impl Application {
             unpolled_calls: BTreeMap::new(),
             detached_calls: BTreeMap::new(),
             floods: BTreeMap::new(),
+            prerequisites: BTreeMap::new(),
             handlers: BTreeMap::new(),
             streams: BTreeMap::new(),
         }

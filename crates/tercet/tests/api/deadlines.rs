@@ -124,6 +124,20 @@ trait Relay {
         nested.append(2).await.ok()
     }
 
+    /// Drops two pipelined calls together, of which the host refuses the one at `refused_index`. Returns which later
+    /// operations succeed: two calls and a gift with the context, and a call without it.
+    async fn drop_pipelines(&self, context: Context, target: ServiceRef, refused_index: usize) -> [bool; 4] {
+        let nested = target.with_context(&context);
+        let start_call = |index| {
+            let method = if index == refused_index { "unknown" } else { "$describe" };
+            nested.as_reference().call_dynamic_pipelined(method, Value::Map(Vec::new()))
+        };
+        drop([0, 1].map(start_call));
+        let (early_call, late_call) = (nested.append(1).await, nested.append(2).await);
+        let gift = nested.issue_certificate(context.caller()).await;
+        [early_call.is_ok(), late_call.is_ok(), gift.is_ok(), target.append(3).await.is_ok()]
+    }
+
     /// Never waits. Logs whether it has seen its cancellation within 20 s.
     async fn block_until_cancelled(&self, context: Context, log: ServiceRef) {
         let start = Instant::now();
@@ -322,7 +336,6 @@ async fn abandoned_wait_does_not_detach_a_pipelined_nested_call() -> Result<()> 
 }
 
 #[tokio::test]
-#[should_panic(expected = "a later call ran without the dropped call, has_context = true")]
 async fn dropped_nested_call_that_was_pipelined_is_not_skipped() {
     for has_context in [false, true] {
         let (client, host) = start_pair().await;
@@ -390,4 +403,14 @@ async fn handler_sees_its_cancellation_before_its_first_wait() -> Result<()> {
     wait_until(|| host.server.log.lock().unwrap().len() == 2).await;
     assert_eq!(*host.server.log.lock().unwrap(), [7, 1]);
     Ok(())
+}
+
+#[tokio::test]
+async fn dropped_nested_call_that_was_pipelined_stops_only_the_later_calls_of_its_handler() {
+    let (client, host) = start_pair().await;
+    let (relay, failed) = (RelayRef::new(&client, ()), [false, false, false, true]);
+    for (refused_index, expected) in [(0, failed), (1, failed), (2, [true; 4])] {
+        let outcomes = relay.drop_pipelines(host.service.clone(), refused_index).await;
+        assert_eq!(outcomes, Ok(expected), "refused_index = {refused_index}");
+    }
 }

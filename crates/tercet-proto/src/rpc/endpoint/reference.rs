@@ -7,7 +7,7 @@ use crate::memory::Category::OutgoingCalls;
 use crate::rpc::frame::{MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
 use crate::rpc::holder::State;
 use crate::rpc::ids::Refusal;
-use crate::rpc::message::{check_message, compute_charge};
+use crate::rpc::message::{MAX_ATTACHMENTS, PREREQUISITE_BYTES, check_message, compute_charge};
 use crate::rpc::partition::{Partition, Task};
 use crate::rpc::session::find_interruption;
 use crate::*;
@@ -137,14 +137,20 @@ impl<'a> ReferenceHandle<'a> {
     }
 
     /// Checks a call against the limits of a message, the peer and the node, and returns its charge.
-    fn admit_call(&self, OutgoingCall { method, metadata, message, .. }: &OutgoingCall) -> Result<usize, RejectReason> {
+    fn admit_call(&self, call: &OutgoingCall) -> Result<usize, RejectReason> {
+        let OutgoingCall { method, metadata, message, prerequisites, .. } = call;
         let (tables, reference) = (&self.partition.tables, &self.partition.tables.references[self.id]);
         if let Some(error) = reference.find_refusal() {
             return Err(RejectReason::BrokenReference(error.clone()));
         }
+        if prerequisites.iter().any(Prerequisite::is_dropped) {
+            return Err(RejectReason::PrerequisiteDropped);
+        }
         Limit::MethodNameBytes.check(method.len(), MAX_METHOD_NAME_BYTES)?;
         Limit::MetadataBytes.check(metadata.len(), MAX_METADATA_BYTES)?;
-        let byte_count = method.len() + metadata.len() + message.payload.len();
+        let byte_count =
+            method.len() + metadata.len() + message.payload.len() + prerequisites.len() * PREREQUISITE_BYTES;
+        Limit::Attachments.check(message.references.len() + prerequisites.len(), MAX_ATTACHMENTS)?;
         check_message(message, &tables.config)?;
         let charge = compute_charge(byte_count, message.references.len(), message.streams.len());
         tables.budgets.check_call(&tables.config, reference, charge)?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::budget::Usage;
-use super::{FencedGift, WormholeEnd};
+use super::{FencedGift, Prerequisite, WormholeEnd};
 use crate::io::SessionKey;
 use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::ids::{Position, Waiver};
@@ -30,6 +30,8 @@ pub(in crate::rpc) struct Call {
     pub waiver: Option<Waiver>,
     /// Present until the call is sent, and while a callee that is not the host may return it.
     pub(super) content: Option<Content>,
+    /// Present if later calls depend on this one.
+    pub(super) as_prerequisite: Option<Prerequisite>,
     /// The pipelined reference to the result. The call holds one handle.
     pub promise: Option<ReferenceId>,
     /// Once it is sent: the end of the wormhole for the gifts that directly precede it.
@@ -81,6 +83,7 @@ pub(in crate::rpc) struct Content {
     pub payload: Vec<u8>,
     pub streams: Vec<StreamId>,
     pub(super) gifts: Vec<FencedGift>,
+    pub prerequisites: Vec<Prerequisite>,
 }
 
 /// What is known about the calls that were sent on a reference that breaks.

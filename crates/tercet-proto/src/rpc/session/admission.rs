@@ -9,7 +9,7 @@ use super::{Context, Exports, Usage};
 use crate::memory::Category;
 use crate::rpc::frame::{CallFlags, CallFrame, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
 use crate::rpc::ids::{CallName, Position, Waiver};
-use crate::rpc::message::{Payload, compute_charge, count_descriptor_bytes, fits_credit};
+use crate::rpc::message::{PREREQUISITE_BYTES, Payload, compute_charge, count_descriptor_bytes, fits_credit};
 use crate::rpc::partition::Phase;
 use crate::stream::ChannelKind;
 use crate::wire::Violation;
@@ -67,7 +67,7 @@ pub(super) fn receive_call(context: &mut Context, table: &mut Exports, frame: &m
 /// Reserves the call's memory, and returns its charge.
 #[inline]
 fn check_call(context: &mut Context, export: &Export, usage: Usage, frame: &CallFrame) -> Result<usize, RejectReason> {
-    let (CallFrame { method, metadata, message, .. }, config) = (frame, context.config());
+    let (CallFrame { method, metadata, message, prerequisites, .. }, config) = (frame, context.config());
     if context.tables.phase >= Phase::ShuttingDown && !context.is_loopback() && !export.serves_during_drain() {
         return Err(RejectReason::ShuttingDown);
     }
@@ -75,7 +75,7 @@ fn check_call(context: &mut Context, export: &Export, usage: Usage, frame: &Call
     Limit::MetadataBytes.check(metadata.len(), MAX_METADATA_BYTES)?;
     export.rights.check_method(method)?;
     Limit::MessageBytes.check(message.payload.len(), config.max_message_bytes)?;
-    let byte_count = method.len() + metadata.len() + message.payload.len();
+    let byte_count = method.len() + metadata.len() + message.payload.len() + prerequisites.len() * PREREQUISITE_BYTES;
     let credit = compute_charge(byte_count, message.references.len(), message.stream_count);
     // The caller asks for credit before it knows the descriptors, so only later calls are refused for their size.
     let limit = config.max_buffered_bytes_per_peer;
@@ -96,7 +96,17 @@ fn check_call(context: &mut Context, export: &Export, usage: Usage, frame: &Call
 /// Starts the handoffs and opens the channels of a call.
 #[inline]
 fn open_call(context: &mut Context, position: Position, charge: usize, frame: &mut CallFrame) -> QueuedCall {
-    let CallFrame { reference, method, flags, timeout, made_at, promise, metadata, ref mut message } = *frame;
+    let CallFrame {
+        reference,
+        method,
+        flags,
+        timeout,
+        made_at,
+        promise,
+        metadata,
+        ref mut prerequisites,
+        ref mut message,
+    } = *frame;
     let terms = create_stream_terms(reference, true, timeout);
     let references = receive_references(context, message);
     let mut streams = Vec::new();
@@ -134,6 +144,8 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
         metadata: metadata.into(),
         message: IncomingMessage { payload, references, streams },
         missing_payload,
+        prerequisites: std::mem::take(prerequisites).into(),
+        lacks_prerequisite: false,
         caller_time: made_at,
         estimated_start: estimate_local_time(&context.link, made_at),
         has_fixed_deadline: is_overdue || !flags.contains(CallFlags::COUNTS_PROGRESS),

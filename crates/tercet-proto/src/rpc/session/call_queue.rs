@@ -98,6 +98,10 @@ pub(in crate::rpc) struct QueuedCall {
     pub message: IncomingMessage,
     /// The channel and the length of a large payload that is still arriving.
     pub missing_payload: Option<(StreamId, usize)>,
+    /// The earlier calls without which this one does not run.
+    pub prerequisites: Box<[Position]>,
+    /// One of those was dropped.
+    pub lacks_prerequisite: bool,
     /// When the timeout began, in the caller's clock.
     pub caller_time: Time,
     /// The same in this node's clock, by an estimate that only a round trip could confirm.
@@ -157,6 +161,8 @@ pub(in crate::rpc) struct CallQueue {
 pub(in crate::rpc) struct Calls {
     pub queued: VecDeque<QueuedCall>,
     incomplete: BTreeSet<Position>,
+    /// Each prerequisite of a queued call, with the position of that call.
+    dependents: BTreeSet<(Position, Position)>,
     pub running: VecDeque<IncomingCall>,
     /// The latest call that left the queue holds up later ones.
     is_blocked: bool,
@@ -178,6 +184,7 @@ impl Empty for Calls {
     const EMPTY: &'static Self = &Self {
         queued: VecDeque::new(),
         incomplete: BTreeSet::new(),
+        dependents: BTreeSet::new(),
         running: VecDeque::new(),
         is_blocked: false,
         is_starting: false,
@@ -234,7 +241,18 @@ impl CallQueue {
             self.calls.missing_bytes += length;
             self.calls.incomplete.insert(queued.call.position);
         }
+        for &prerequisite in &queued.prerequisites {
+            self.calls.dependents.insert((prerequisite, queued.call.position));
+        }
         self.calls.queued.push_back(queued);
+    }
+
+    /// Marks the queued calls that depend on the dropped call at `position`. Each is refused when it is due to start.
+    pub fn mark_dependents(&mut self, position: Position) {
+        let keys = (position, Position(0))..=(position, Position(u64::MAX));
+        for (_, dependent) in self.calls.dependents.range(keys).copied().collect::<Vec<_>>() {
+            self.find_queued(dependent).into_iter().for_each(|queued| queued.lacks_prerequisite = true);
+        }
     }
 
     pub fn complete_payload(&mut self, position: Position, payload: Vec<u8>, link: &LinkHandle) {
@@ -252,6 +270,7 @@ impl CallQueue {
         let queued = self.find_queued_index(position).and_then(|index| self.calls.queued.remove(index))?;
         self.calls.charged_bytes -= queued.call.charge;
         self.forget_payload(position, queued.missing_payload);
+        self.forget_prerequisites(position, &queued.prerequisites);
         Some(queued)
     }
 
@@ -259,7 +278,8 @@ impl CallQueue {
     #[inline]
     pub fn start_first(&mut self, schedule: Schedule, now: Time) -> (MethodName, IncomingMessage, Box<[u8]>) {
         debug_assert!(self.peek_startable().is_some());
-        let QueuedCall { call, message, metadata, .. } = &mut self.calls.queued[0];
+        let QueuedCall { call, message, metadata, prerequisites, .. } = &mut self.calls.queued[0];
+        let prerequisites = take(prerequisites);
         if call.has_handler_timeout() {
             call.made_at = now;
         }
@@ -267,6 +287,7 @@ impl CallQueue {
         let call =
             IncomingCall { method: take(&mut call.method), attachments: call.attachments.take(), schedule, ..*call };
         self.last_started = call.position;
+        self.forget_prerequisites(call.position, &prerequisites);
         self.calls.running.push_back(call);
         self.calls.queued.pop_front();
         (self.calls.is_blocked, self.calls.is_starting) = (true, true);
@@ -331,6 +352,13 @@ impl CallQueue {
         if let Some((_, length)) = missing_payload {
             self.calls.missing_bytes -= length;
             self.calls.incomplete.remove(&position);
+        }
+    }
+
+    #[inline]
+    fn forget_prerequisites(&mut self, position: Position, prerequisites: &[Position]) {
+        for &prerequisite in prerequisites {
+            self.calls.dependents.remove(&(prerequisite, position));
         }
     }
 

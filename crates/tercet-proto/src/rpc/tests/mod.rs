@@ -16,6 +16,7 @@ mod lying_giver;
 mod memory_waits;
 mod order;
 mod pipelines;
+mod prerequisites;
 mod replays;
 mod retention;
 mod sessions;
@@ -282,5 +283,6 @@ fn create_call_frame(reference: ReferenceNumber, stream_count: usize) -> ExportF
         metadata: &[],
         flags: CallFlags::default(),
         message,
+        prerequisites: Vec::new(),
     })
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{UnreadError, compute_retention};
 use crate::rpc::frame::{CallFlags, CallUpdate};
-use crate::rpc::holder::{Call, Evidence};
+use crate::rpc::holder::{Call, Evidence, Prerequisite};
 use crate::rpc::partition::{Tables, Task};
 use crate::{CallError, CallId, ReferenceError, StreamError, Time, UnknownReason};
 
@@ -80,6 +80,16 @@ impl CallHandle<'_> {
         if let Some(call) = self.tables.calls.find_pending(self.id) {
             call.flags.set(CallFlags::AWAITED, true);
             call.update_host(&mut self.tables.outbox, CallUpdate::Await);
+        }
+    }
+
+    /// Lets later calls on the same reference depend on this one. Returns `None` if it has ended and they need not. Call it
+    /// before [`mark_error_read`](Self::mark_error_read).
+    pub fn create_prerequisite(&mut self) -> Option<Prerequisite> {
+        let calls = &mut self.tables.calls;
+        match calls.entries.get_mut(self.id).filter(|call| call.is_listed()) {
+            Some(call) => Some(call.as_prerequisite.get_or_insert_with(|| Prerequisite::new(call.position)).clone()),
+            None => calls.unread_errors.get(&self.id)?.is_dropped.then(Prerequisite::create_dropped),
         }
     }
 

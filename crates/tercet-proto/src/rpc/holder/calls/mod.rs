@@ -114,7 +114,7 @@ impl Tables {
         call: OutgoingCall,
         charge: usize,
     ) -> (CallId, Option<ReferenceId>) {
-        let OutgoingCall { method, metadata, message, timeout, returns_reference } = call;
+        let OutgoingCall { method, metadata, message, timeout, returns_reference, prerequisites } = call;
         // Fences are taken first, so that they exclude the call that carries them.
         let gifts = message.references.into_iter().map(|gift| self.fence_gift(gift)).collect();
         self.activate_reference(reference);
@@ -128,7 +128,14 @@ impl Tables {
             charge,
             has_streams: !message.streams.is_empty(),
             has_channels: !message.streams.is_empty() || message.payload.len() > MAX_INLINE_BYTES,
-            content: Some(Content { method, metadata, payload: message.payload, streams: message.streams, gifts }),
+            content: Some(Content {
+                method,
+                metadata,
+                payload: message.payload,
+                streams: message.streams,
+                gifts,
+                prerequisites,
+            }),
             promise: promise.inspect(|&promise| self.references[promise].handle_count += 1),
             timeout: timeout.unwrap_or(self.config.call_timeout),
             has_own_timeout: timeout.is_some(),
@@ -163,6 +170,7 @@ impl Tables {
         }
         // A broken reference already fails its later calls and gifts.
         let is_dropped = reason.is_some_and(|reason| !matches!(reason, RejectReason::BrokenReference(_)));
+        self.calls[id].as_prerequisite.iter().for_each(|prerequisite| prerequisite.record_end(is_dropped));
         let is_unknown = matches!(result, Err(CallError::OutcomeUnknown(_)));
         self.break_promise(id, if is_unknown { Evidence::None } else { Evidence::NONE_STARTED });
         match result {

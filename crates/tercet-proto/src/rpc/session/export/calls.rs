@@ -18,7 +18,9 @@ const START_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 impl Export {
     #[inline]
-    pub fn enqueue(&mut self, context: &mut Context, queued: QueuedCall) {
+    pub fn enqueue(&mut self, context: &mut Context, mut queued: QueuedCall) {
+        let is_dropped = |&earlier: &Position| queued.call.position <= earlier || self.drops.is_undecided(earlier);
+        queued.lacks_prerequisite = queued.prerequisites.iter().any(is_dropped);
         queued.message.streams.iter().for_each(|&id| _ = self.streams.insert(id));
         queued.update_channels(context);
         let half_time = queued.call.made_at + queued.call.timeout / 2;
@@ -157,6 +159,9 @@ impl Export {
         if let Err(reason) = self.rights.check_method(&self.queue.queued[0].call.method) {
             return self.drop_call(context, position, reason);
         }
+        if self.queue.queued[0].lacks_prerequisite {
+            return self.drop_call(context, position, RejectReason::PrerequisiteDropped);
+        }
         self.queue.queued[0].call.park_streams(context, false);
         let (method, message, metadata) = self.queue.start_first(schedule, now);
         let deadline = self.queue.blocking_call().and_then(IncomingCall::deadline).map(|time| time.min(max_deadline));
@@ -196,6 +201,7 @@ impl Export {
             }
             _ => {}
         }
+        self.queue.mark_dependents(position);
         // The driver may refuse a call after gifts were confirmed behind it. Those that do not require the call prove
         // that the holder skips it, and must not depend on its `Decide`.
         let precedes_gift = self.forks.refuse_dependents(&mut context.tables.outbox, position, waiver);

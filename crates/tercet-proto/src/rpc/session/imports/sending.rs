@@ -83,6 +83,7 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
         promise: promise_number,
         metadata: &content.metadata,
         message: Message { references: gifts, stream_count: content.streams.len(), payload },
+        prerequisites: content.prerequisites.iter().filter_map(|earlier| earlier.select_position(position)).collect(),
     }));
     let wormhole_end = mark_wormhole_end(context, Some(call_start));
     let import = &mut context.tables.references[id].import;

@@ -1,0 +1,53 @@
+//! A dependency of single calls on an earlier call of the same reference, whose error nobody reads.
+//!
+//! Detaching that call would break the reference for all of its users. Here the host refuses only the calls that name it.
+
+use std::sync::{Arc, OnceLock};
+
+use crate::rpc::ids::Position;
+
+/// A call without which the calls that name it are not executed. It stays valid after the end of that call.
+#[derive(Clone, Debug)]
+pub struct Prerequisite(Arc<State>);
+
+#[derive(Debug)]
+struct State {
+    position: Position,
+    /// Set when the call ends.
+    is_dropped: OnceLock<bool>,
+}
+
+impl Prerequisite {
+    /// Returns the prerequisite of a call that is known not to be executed.
+    pub fn create_dropped() -> Self {
+        Self(Arc::new(State { position: Position(0), is_dropped: true.into() }))
+    }
+
+    /// Whether the call is known not to be executed.
+    pub fn is_dropped(&self) -> bool {
+        self.0.is_dropped.get() == Some(&true)
+    }
+
+    /// Whether the call has ended, and no later call is refused because of it.
+    pub fn is_satisfied(&self) -> bool {
+        self.0.is_dropped.get() == Some(&false)
+    }
+
+    pub(super) fn new(position: Position) -> Self {
+        Self(Arc::new(State { position, is_dropped: OnceLock::new() }))
+    }
+
+    pub(super) fn record_end(&self, is_dropped: bool) {
+        _ = self.0.is_dropped.set(is_dropped);
+    }
+
+    /// Returns what the frame of the call at `dependent` names. The host forgets a drop once the holder knows of it, so the
+    /// call then names itself.
+    pub(in crate::rpc) fn select_position(&self, dependent: Position) -> Option<Position> {
+        match self.0.is_dropped.get() {
+            None => Some(self.0.position),
+            Some(true) => Some(dependent),
+            Some(false) => None,
+        }
+    }
+}

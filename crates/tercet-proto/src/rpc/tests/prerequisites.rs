@@ -1,0 +1,69 @@
+//! Calls that depend on one earlier call, whose error the node reads itself.
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const REFUSAL: Result<(), CallError> = Err(CallError::NotExecuted(RejectReason::PrerequisiteDropped));
+
+fn start_prerequisite(network: &mut Network, reference: ReferenceId, call: OutgoingCall) -> Vec<Prerequisite> {
+    let id = network.start_call(reference, call);
+    network.endpoints[CALLER].call(id).mark_awaited();
+    network.endpoints[CALLER].call(id).create_prerequisite().into_iter().collect()
+}
+
+fn list_started_payloads(network: &mut Network) -> Vec<u8> {
+    network.answer_requests(HOST).iter().map(|request| request.message.payload[0]).collect()
+}
+
+#[test]
+fn refuse_only_the_calls_that_depend_on_a_refused_one() {
+    // The dependent calls reach the host before the refusal, or after it. The large one is sent after the caller has learnt of it.
+    for (is_refused_first, byte_count) in [(false, 1), (true, 1), (false, 9 << 20)] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        let first = start_prerequisite(&mut network, reference, create_call(vec![0; byte_count]));
+        network.run_until(|network| !network.requests[HOST].is_empty());
+        let request = network.take_request(HOST).unwrap();
+        let call = OutgoingCall { prerequisites: first.clone(), ..create_call(vec![1]) };
+        let prerequisites = start_prerequisite(&mut network, reference, call);
+        let indirect = network.start_call(reference, OutgoingCall { prerequisites, ..create_call(vec![2]) });
+        network.start_call(reference, create_call(vec![3]));
+        (!is_refused_first).then(|| network.run_for(SECOND));
+        network.endpoints[HOST].request(request.id).finish(Err(RequestError::UnknownMethod));
+        assert_eq!(list_started_payloads(&mut network), [3], "{is_refused_first}, {byte_count}");
+        assert_eq!(network.find_outcome(indirect), Some(REFUSAL));
+        let later_call = OutgoingCall { prerequisites: first, ..OutgoingCall::default() };
+        let result = network.endpoints[CALLER].reference(reference).start_call(later_call);
+        assert_eq!(result.err(), Some(RejectReason::PrerequisiteDropped));
+    }
+}
+
+#[test]
+fn run_a_dependent_call_exactly_if_its_prerequisite_has_started_before_its_timeout() {
+    for (blocking_duration, expected) in [(SECOND, &[1, 2][..]), (3 * SECOND, &[])] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        network.start_call(reference, OutgoingCall::default());
+        let call = OutgoingCall { timeout: Some(2 * SECOND), ..create_call(vec![1]) };
+        let prerequisites = start_prerequisite(&mut network, reference, call);
+        network.start_call(reference, OutgoingCall { prerequisites, ..create_call(vec![2]) });
+        let request = network.take_request(HOST).unwrap();
+        network.run_for(blocking_duration);
+        network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+        assert_eq!(list_started_payloads(&mut network), expected);
+    }
+}
+
+#[test]
+fn break_the_reference_in_place_of_skipping_a_detached_dependent_call() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let prerequisites = start_prerequisite(&mut network, reference, OutgoingCall::default());
+    let id = network.start_call(reference, OutgoingCall { prerequisites, ..create_call(vec![1]) });
+    network.endpoints[CALLER].call(id).detach();
+    network.start_call(reference, create_call(vec![2]));
+    let request = network.take_request(HOST).unwrap();
+    network.endpoints[HOST].request(request.id).finish(Err(RequestError::UnknownMethod));
+    assert_eq!(list_started_payloads(&mut network), []);
+    assert_eq!(network.endpoints[CALLER].reference(reference).poll_ready(), Err(ReferenceError::CallDropped).into());
+}
