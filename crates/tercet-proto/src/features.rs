@@ -12,6 +12,8 @@ bitflags::bitflags! {
     pub struct Features: u32 {
         /// The frame `Lengths`.
         const STREAM_LENGTHS = 1 << 0;
+        /// Answers and streams carry the durations that their sender has measured.
+        const TIMINGS = 1 << 1;
     }
 }
 

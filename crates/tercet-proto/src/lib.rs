@@ -35,6 +35,7 @@ mod stream;
 mod text;
 mod time;
 mod timers;
+mod timings;
 mod transfer;
 mod uri;
 mod wire;
@@ -54,6 +55,7 @@ pub use rpc::*;
 pub use statistics::{Counters, MAX_NAME_BYTES, PeerStatistics, Statistics};
 pub use text::{ParseError, redact_secrets};
 pub use time::Time;
+pub use timings::{Operation, TimingPhase, TimingSum, TimingTotals, Timings};
 pub use uri::Uri;
 
 /// The protocol version of this release. A handshake with a node that lacks it fails with `VersionMismatch`.

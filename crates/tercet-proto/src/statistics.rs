@@ -6,7 +6,7 @@ use derive_more::{Add, Sum};
 use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
 
-use crate::{Address, NodeId};
+use crate::{Address, NodeId, TimingTotals};
 
 /// The greatest length of a node's name.
 pub const MAX_NAME_BYTES: usize = 128;
@@ -104,6 +104,8 @@ pub struct Counters {
     pub calls_expired: u64,
     /// Results that were dropped because their caller stopped acknowledging.
     pub replies_discarded: u64,
+    /// Where the time of this node's calls, handoffs and streams went.
+    pub timings: TimingTotals,
 }
 
 /// What one session's peer holds, and how fast it answers.
@@ -164,6 +166,9 @@ pub struct PeerStatistics {
     /// The additions to the protocol that the peer offers, among those that this node's release knows.
     #[serde(default)]
     pub features: Vec<String>,
+    /// Where the time of this node's calls, handoffs and streams in the session went.
+    #[serde(default)]
+    pub timings: TimingTotals,
 }
 
 impl PeerStatistics {

@@ -32,6 +32,11 @@ impl Time {
         Self::ZERO + (self - Self::ZERO).saturating_sub(duration)
     }
 
+    #[inline]
+    pub(crate) fn as_micros(self) -> u64 {
+        self.as_nanos() / 1000
+    }
+
     /// `UNUSED_NANOS` becomes the next nanosecond.
     #[inline]
     const fn from_nanos(nanos: u64) -> Self {

@@ -18,7 +18,7 @@ use crate::driver::CallTimer;
 use crate::payload::{Encoded, Received};
 use crate::prerequisites::CallScope;
 use crate::telemetry::Observation;
-use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, Remote, UnknownReason};
+use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, Remote, Timings, UnknownReason};
 
 /// A call in progress. Await it for the result.
 ///
@@ -72,6 +72,21 @@ impl<T> Call<T> {
     pub fn cancel_on_drop(mut self) -> Self {
         self.inner.cancels_on_drop = true;
         self
+    }
+
+    /// Returns a future of the call's outcome and of where its time went, also if it fails.
+    ///
+    /// ```
+    #[doc = include_str!("../tests/doctest-prelude.txt")]
+    /// let (result, timings) = counter.add(1).timed().await;
+    /// if timings.total() > std::time::Duration::from_secs(1) {
+    ///     eprintln!("slow call: {timings}"); // 2.01s (handshake 2.00s, network 9.50ms, handler 20.00µs)
+    /// }
+    /// assert_eq!(result?, 1);
+    /// # Ok(()) });
+    /// ```
+    pub fn timed(self) -> TimedCall<T> {
+        TimedCall(self)
     }
 
     /// Lets the call proceed without waiting for its outcome.
@@ -137,12 +152,36 @@ impl<T: Pipeline> Call<T> {
     }
 }
 
+impl<T: DeserializeOwned> Call<T> {
+    /// Polls the call as [`TimedCall`] does. For the Python package.
+    #[doc(hidden)]
+    #[inline]
+    pub fn poll_timed(&mut self, context: &mut task::Context<'_>) -> Poll<(Result<T, CallError>, Timings)> {
+        let mut timings = Timings::default();
+        let reply = ready!(self.inner.poll_reply(context, &mut timings));
+        Poll::Ready((self.inner.finish(reply, Received::decode), timings))
+    }
+}
+
 impl<T: DeserializeOwned> Future for Call<T> {
     type Output = Result<T, CallError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut task::Context<'_>) -> Poll<Self::Output> {
-        let reply = ready!(self.inner.poll_reply(context));
-        Poll::Ready(self.inner.finish(reply, Received::decode))
+        self.poll_timed(context).map(|(result, _)| result)
+    }
+}
+
+/// The future of [`Call::timed`]. Dropping it drops the [`Call`].
+#[must_use = "await the call for its outcome and its timings"]
+#[derive(derive_more::Debug)]
+#[debug("TimedCall({_0:?})")]
+pub struct TimedCall<T>(Call<T>);
+
+impl<T: DeserializeOwned> Future for TimedCall<T> {
+    type Output = (Result<T, CallError>, Timings);
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut task::Context<'_>) -> Poll<Self::Output> {
+        self.0.poll_timed(context)
     }
 }
 
@@ -296,7 +335,12 @@ impl UntypedCall {
         }
     }
 
-    fn poll_reply(&mut self, context: &mut task::Context<'_>) -> Poll<Result<Received, CallError>> {
+    /// Sets `timings` once the call has ended, unless it was refused.
+    fn poll_reply(
+        &mut self,
+        context: &mut task::Context<'_>,
+        timings: &mut Timings,
+    ) -> Poll<Result<Received, CallError>> {
         let Stage::Pending { id, slot_index, ref mut is_unpolled } = self.stage else {
             return Poll::Ready(Err(self.release(true).expect("`Call` polled after completion")));
         };
@@ -306,12 +350,13 @@ impl UntypedCall {
             state.endpoint.call(id).mark_awaited();
         }
         let outcome = state.calls.take_outcome(slot_index, context.waker());
-        if matches!(outcome, Ok(Err(_))) {
+        if matches!(outcome, Ok((Err(_), _))) {
             state.endpoint.call(id).mark_error_read();
         }
         drop(state);
-        let Ok(outcome) = outcome else { return Poll::Pending };
-        self.stage = Stage::Ended;
+        let Ok((outcome, call_timings)) = outcome else { return Poll::Pending };
+        (self.stage, *timings) = (Stage::Ended, call_timings);
+        self.observation.iter().for_each(|observation| observation.record_timings(timings));
         Poll::Ready(outcome.map(|message| Received::new(&self.node, message).with_parent(self.parent.as_ref())))
     }
 
@@ -373,7 +418,7 @@ impl UntypedCall {
                     }
                     (state.calls.remove(slot_index), refusal)
                 });
-                if let Ok(Ok(message)) = outcome {
+                if let Ok((Ok(message), _)) = outcome {
                     drop(Received::new(&self.node, message));
                 }
                 refusal

@@ -31,6 +31,7 @@
 //! | Narrow, revoke or store a gift | [`Remote`], [`Grant`], [`Revoker`], [`Certificate`] |
 //! | Transfer large data, or a sequence of messages | [`ByteStream`], [`MessageStream`] |
 //! | Call without generated code | [`Reference`], [`Value`], [`DynamicObject`] |
+//! | Find out why a call, a handoff or a stream was slow | [`Timings`], [`Call::timed`], [`Remote::handoff_timings`], [`ByteStream::track_timings`] |
 //! | Observe a node | [`TraceContext`], [`Node::record_metrics`], [`Node::check_health`], [`Administration`] |
 
 // Generated code names this crate by its absolute path.
@@ -77,7 +78,7 @@ pub use administration::{Administration, AdministrationRef, Health};
 pub use builder::{NodeBuilder, StartError};
 #[doc(no_inline)]
 pub use bytes::Bytes;
-pub use call::Call;
+pub use call::{Call, TimedCall};
 pub use context::Context;
 #[doc(hidden)]
 pub use driver::platform;
@@ -95,7 +96,7 @@ pub use remote::{Pipeline, Remote};
 pub use replica_set::{Replica, ReplicaError, ReplicaSet, choose_id_by_key};
 pub use revoker::Revoker;
 pub use stream::{ByteStream, ByteWriter, FileOptions};
-pub use telemetry::{ParseTraceContextError, TraceContext};
+pub use telemetry::{ParseTraceContextError, StreamTracker, TraceContext};
 /// Makes a trait callable from other nodes.
 ///
 /// For a trait `Shard`, it generates the reference type `ShardRef`, which has the same methods and implements
@@ -144,8 +145,9 @@ pub use telemetry::{ParseTraceContextError, TraceContext};
 pub use tercet_macros::interface;
 pub use tercet_proto::{
     Address, CallError, Certificate, Config, ConfigError, Counters, Grant, Limit, LimitError, NodeId, NodeKey,
-    ObjectId, PROTOCOL_VERSION, ParseError, Paths, PeerDescription, PeerStatistics, QueueTimeout, ReferenceError,
-    ReferenceState, RejectReason, RequestError, SessionError, Statistics, StreamError, UnknownReason, Uri,
+    ObjectId, Operation, PROTOCOL_VERSION, ParseError, Paths, PeerDescription, PeerStatistics, QueueTimeout,
+    ReferenceError, ReferenceState, RejectReason, RequestError, SessionError, Statistics, StreamError, TimingPhase,
+    TimingSum, TimingTotals, Timings, UnknownReason, Uri,
 };
 pub use value::Value;
 

@@ -124,6 +124,11 @@ impl<T: Serialize + 'static, E: Serialize + 'static> MessageStream<T, E> {
 }
 
 impl<T, E> MessageStream<T, E> {
+    /// Like [`ByteStream::track_timings`].
+    pub fn track_timings(&self) -> crate::StreamTracker {
+        self.bytes.track_timings()
+    }
+
     /// Interprets the byte stream under the key `$messages`, which is how a [`Value`](crate::Value) holds a message stream.
     pub fn from_frames(bytes: ByteStream) -> Self {
         Self { bytes, partial_frame: Vec::new(), types: PhantomData }

@@ -8,6 +8,7 @@ use tercet_proto::{Gift, Prerequisite, RacyLazy, ReferenceHandle, ReferenceId};
 
 use crate::attempt::Attempt;
 use crate::context::CallLifetime;
+use crate::telemetry::observe_handoff;
 use crate::{Grant, Metadata, Node, NodeId, ReferenceError, Remote, Revoker};
 
 /// A reference to an object with any interface. Each generated reference type wraps one.
@@ -83,6 +84,13 @@ impl Reference {
     /// Takes ownership of one handle to `id`.
     pub(crate) fn new(node: &Node, id: ReferenceId) -> Self {
         Self { handle: Arc::new(Handle { node: node.clone(), id, capacity_queue: OnceLock::new() }), options: None }
+    }
+
+    /// Like [`Self::new`], for a reference whose handoff or lookup has just begun.
+    pub(crate) fn new_incoming(node: &Node, id: ReferenceId) -> Self {
+        let reference = Self::new(node, id);
+        observe_handoff(node.shared(), id);
+        reference
     }
 
     pub(crate) fn new_broken(node: &Node, error: ReferenceError) -> Self {

@@ -4,7 +4,9 @@ use std::task::Poll;
 use std::time::Duration;
 
 use crate::summary::InterfaceSummary;
-use crate::{Certificate, Context, Grant, NodeId, ObjectId, Reference, ReferenceError, ReferenceState, Revoker};
+use crate::{
+    Certificate, Context, Grant, NodeId, ObjectId, Reference, ReferenceError, ReferenceState, Revoker, Timings,
+};
 
 /// The operations of [`Reference`] and of every reference type that [`interface`](macro@crate::interface) generates.
 ///
@@ -66,6 +68,22 @@ pub trait Remote: Clone + Send + Sync + 'static {
     /// ```
     fn state(&self) -> ReferenceState {
         self.as_reference().inspect(|mut handle| handle.watch_state())
+    }
+
+    /// Returns where the time of the handoff went, or has gone so far. It sends nothing.
+    ///
+    /// It counts from the reference's arrival, or from the first use of a [lazy](Self::lazy) one, until the giver's
+    /// earlier calls have run or the handoff has failed. That can be later than [`ready`](Self::ready).
+    ///
+    /// ```
+    #[doc = include_str!("../tests/doctest-prelude.txt")]
+    /// counter.ready().await?;
+    /// println!("the handshake took {:?}", counter.handoff_timings().get(TimingPhase::Handshake));
+    /// # Ok(()) });
+    /// ```
+    fn handoff_timings(&self) -> Timings {
+        let reference = self.as_reference();
+        reference.node().shared().lock_and_set_time().0.endpoint.reference(reference.id()).compute_timings()
     }
 
     /// Returns whether the handoff has ended without a confirmation, and its host starts no more of its calls.

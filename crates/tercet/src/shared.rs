@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::driver::{ConnectionState, Executor, Gates, Handlers, Mailbox, ObjectTable, deliver_final_events};
 use crate::log_writer::write_on_thread;
 use crate::node::WeakNode;
-use crate::telemetry::Telemetry;
+use crate::telemetry::{Telemetry, TimingObservers};
 use crate::waiters::CallTable;
 use crate::{Address, Config, NodeId};
 
@@ -65,6 +65,7 @@ pub(crate) struct State {
     pub objects: ObjectTable,
     pub handlers: Handlers,
     pub stream_wakers: FxHashMap<StreamId, Waker>,
+    pub timing_observers: TimingObservers,
     pub connections: FxHashMap<ConnectionId, ConnectionState>,
 }
 
@@ -84,6 +85,7 @@ impl Shared {
                 objects: objects.clone(),
                 handlers: Handlers::default(),
                 stream_wakers: FxHashMap::default(),
+                timing_observers: TimingObservers::default(),
                 connections: FxHashMap::default(),
             };
             Arc::new(Self {

@@ -5,7 +5,7 @@ use std::task::Waker;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use slotmap::SecondaryMap;
-use tercet_proto::{CallError, CallId, IncomingMessage};
+use tercet_proto::{CallError, CallId, IncomingMessage, Timings};
 
 use crate::attempt::AttemptShare;
 use crate::context::NestedCall;
@@ -25,18 +25,23 @@ pub(crate) struct CallTable {
 
 enum Slot {
     Pending { id: CallId, waker: Waker },
-    Ended(Outcome),
+    Ended(Outcome, Timings),
 }
 
 impl CallTable {
     /// Returns the call's waker, or the reply if its `Call` was dropped.
     #[inline]
-    pub(crate) fn complete(&mut self, id: CallId, outcome: Outcome) -> Result<Waker, Option<IncomingMessage>> {
+    pub(crate) fn complete(
+        &mut self,
+        id: CallId,
+        outcome: Outcome,
+        timings: Timings,
+    ) -> Result<Waker, Option<IncomingMessage>> {
         self.remove_observers(id, outcome.as_ref().err());
         let Some(slot_index) = self.slot_indexes.remove(id) else { return Err(outcome.ok()) };
-        match std::mem::replace(&mut self.slots[slot_index], Slot::Ended(outcome)) {
+        match std::mem::replace(&mut self.slots[slot_index], Slot::Ended(outcome, timings)) {
             Slot::Pending { waker, .. } => Ok(waker),
-            Slot::Ended(_) => unreachable!("`slot_indexes` contains only pending calls"),
+            Slot::Ended(..) => unreachable!("`slot_indexes` contains only pending calls"),
         }
     }
 
@@ -67,24 +72,24 @@ impl CallTable {
     pub(crate) fn take_wakers(&mut self) -> Vec<Waker> {
         let take_waker = |(_, slot): (_, &mut Slot)| match slot {
             Slot::Pending { waker, .. } => Some(std::mem::replace(waker, Waker::noop().clone())),
-            Slot::Ended(_) => None,
+            Slot::Ended(..) => None,
         };
         self.slots.iter_mut().filter_map(take_waker).collect()
     }
 
     /// Frees the slot if the call has ended. Otherwise registers `new_waker` and returns the previous one, which must
     /// be dropped without the node's lock.
-    pub(crate) fn take_outcome(&mut self, slot_index: usize, new_waker: &Waker) -> Result<Outcome, Waker> {
+    pub(crate) fn take_outcome(&mut self, slot_index: usize, new_waker: &Waker) -> Result<(Outcome, Timings), Waker> {
         match &mut self.slots[slot_index] {
             Slot::Pending { waker, .. } => Err(std::mem::replace(waker, new_waker.clone())),
-            Slot::Ended(_) => self.remove(slot_index),
+            Slot::Ended(..) => self.remove(slot_index),
         }
     }
 
     /// Frees the slot, and returns the outcome, or else the waker.
-    pub(crate) fn remove(&mut self, slot_index: usize) -> Result<Outcome, Waker> {
+    pub(crate) fn remove(&mut self, slot_index: usize) -> Result<(Outcome, Timings), Waker> {
         match self.slots.remove(slot_index) {
-            Slot::Ended(outcome) => Ok(outcome),
+            Slot::Ended(outcome, timings) => Ok((outcome, timings)),
             Slot::Pending { id, waker } => {
                 self.slot_indexes.remove(id);
                 Err(waker)

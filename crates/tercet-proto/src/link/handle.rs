@@ -114,7 +114,6 @@ impl LinkHandle<'_> {
     }
 
     /// Returns the features that a frame written now may use. The set can grow once, when the handshake completes.
-    #[allow(dead_code, reason = "no feature is defined yet")]
     pub fn get_features(&self) -> Features {
         if self.key == SessionKey::LOOPBACK { self.config().get_features() } else { self.link.features }
     }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use super::ids::{CallId, ObjectKey, ReferenceId, RequestId, RevokerId};
-use crate::{CallError, Grant, NodeId, ReferenceError, StreamId, Time};
+use crate::{CallError, Grant, NodeId, ReferenceError, StreamId, Time, Timings};
 
 /// The name of a method, at most 255 bytes.
 pub type MethodName = compact_str::CompactString;
@@ -178,6 +178,8 @@ pub enum Event {
         call: CallId,
         /// The result, or why there is none.
         result: Result<IncomingMessage, CallError>,
+        /// Where its time went.
+        timings: Timings,
     },
     /// A reference has changed its state, or has capacity again.
     ReferenceChanged(ReferenceId),
@@ -185,6 +187,20 @@ pub enum Event {
     ObjectReleased(ObjectKey),
     /// A stream has data or capacity, has ended, or has failed.
     StreamReady(StreamId),
+    /// The handoff of a reference has ended. Enabled by [`watch_timings`](crate::ReferenceHandle::watch_timings).
+    HandoffEnded {
+        /// The reference.
+        reference: ReferenceId,
+        /// Where the handoff's time went.
+        timings: Timings,
+    },
+    /// A stream has ended. Enabled by [`watch_timings`](crate::StreamHandle::watch_timings).
+    StreamEnded {
+        /// The stream, which may be closed.
+        stream: StreamId,
+        /// Where its time went.
+        timings: Timings,
+    },
     /// The host confirmed a revocation, or can no longer do so.
     Revoked {
         /// The revoker.

@@ -8,6 +8,7 @@ use super::message::{Descriptor, MAX_ENCODED_MESSAGE_BYTES, Message};
 use crate::config::KIB;
 use crate::crypto::{Secret, Tag};
 use crate::stream::StreamFrame;
+use crate::timings::HostReport;
 use crate::wire::{Malformed, Wire, define_wire_enum, wire_struct};
 use crate::{CallError, MethodName, NodeId, ReferenceError, RejectReason, RevokerId, SessionId, Time};
 
@@ -112,14 +113,16 @@ define_wire_enum! {
             interface: String,
             /// The host has held references to other nodes, so the result of a call may be hosted elsewhere.
             has_imports: bool,
+            /// How long the host has waited for the giver's earlier calls to arrive.
+            wait: Option<Duration> = None,
         },
         /// `first_unstarted` proves that neither that call nor a later one has run. It is absent if a replay of the
         /// session's first message could have run calls, or still could.
         17 => Break { reference: ReferenceNumber, error: ReferenceError, first_unstarted: Option<Position> },
         /// No call starts until the holder sends `Accept`.
         18 => RequestAccept(reference: ReferenceNumber),
-        19 => Reply { call: CallName, resolves_promise: bool, message: Message<'a> },
-        20 => Failure { call: CallName, error: CallError },
+        19 => Reply { call: CallName, resolves_promise: bool, message: Message<'a>, report: Option<HostReport> = None },
+        20 => Failure { call: CallName, error: CallError, report: Option<HostReport> = None },
         /// The call was refused or has expired, and never runs.
         21 => Dropped {
             call: CallName,

@@ -12,8 +12,10 @@ use super::{StreamContext, StreamEvent, StreamFrame, StreamId, Streams};
 use crate::memory::Category;
 use crate::packet::ChannelId;
 use crate::small_map::SmallMap;
+use crate::timings::StreamClocks;
+use crate::transfer::Direction::Outgoing;
 use crate::wire::Violation;
-use crate::{ReferenceError, StreamError, Time};
+use crate::{Features, ReferenceError, StreamError, Time};
 
 #[derive(smart_default::SmartDefault)]
 pub(super) struct Channels<T> {
@@ -21,6 +23,7 @@ pub(super) struct Channels<T> {
     pub send: Senders,
     pub recv: Receivers,
     pub progress: ProgressTracker,
+    pub clocks: StreamClocks,
     /// The incoming streams that wait for their reader to start.
     pub parked: BTreeSet<ChannelId>,
     pub events: VecDeque<StreamEvent<T>>,
@@ -34,6 +37,7 @@ impl<T: 'static> Streams<T> {
             true => channels.progress.record_consumption(Recv(id), context.link.now()),
             false => channels.progress.record_progress(Recv(id), context.link.now()),
         }
+        channels.clocks.record_wait(Recv(id), false, context.link.now());
         if let Some(error) = channels.recv.handle_data(context, id, bytes)? {
             channels.fail(context, Recv(id), error);
         }
@@ -65,6 +69,9 @@ impl<T: 'static> Streams<T> {
             }
             StreamFrame::Lengths(lengths) => self.declared_lengths = Some(lengths),
             StreamFrame::Parked(channel) => channels.progress.record_progress(Send(channel), now),
+            StreamFrame::Timings { channel, is_sender, report } => {
+                channels.clocks.record_report(if is_sender { Recv(channel) } else { Send(channel) }, report)
+            }
             StreamFrame::ExtraCredit(byte_count) => channels.send.extra_credit = byte_count,
             StreamFrame::PayloadsQueued(limit) => channels.send.queue_limit = Some(limit),
             StreamFrame::Queued { first_channel: ChannelId(first), count, is_sender, duration } => {
@@ -119,6 +126,8 @@ impl<T: 'static> Streams<T> {
         channels.recv.advance(context);
         channels.send.advance(context);
         let (now, key) = (context.link.now(), context.link.key());
+        let is_queued = context.link.transfers().is_some_and(|transfers| transfers[Outgoing].is_queued(key));
+        channels.clocks.record_admission(is_queued, channels.recv.has_waiters(), now);
         if channels.owners.is_empty()
             && let Some(transfers) = context.link.transfers()
         {
@@ -146,6 +155,7 @@ impl<T: 'static> Streams<T> {
 
 impl<T: 'static> Channels<T> {
     pub fn fail(&mut self, context: &mut StreamContext, key: ChannelKey, error: StreamError) {
+        self.report_timings(context, key);
         if let (Recv(channel), StreamError::Stopped) = (key, &error) {
             context.send_frame(StreamFrame::Progress { channel, time: context.link.now() });
         }
@@ -154,6 +164,14 @@ impl<T: 'static> Channels<T> {
             Recv(first_channel) => StreamFrame::Stop { first_channel, count: 1, error: error.clone() },
         });
         self.end(context, key, error);
+    }
+
+    pub fn report_timings(&self, context: &mut StreamContext, key @ (Send(channel) | Recv(channel)): ChannelKey) {
+        if context.link.get_features().contains(Features::TIMINGS)
+            && let Some(report) = self.clocks.create_report(key, context.link.now())
+        {
+            context.send_frame(StreamFrame::Timings { channel, is_sender: key == Send(channel), report });
+        }
     }
 
     fn end(&mut self, context: &mut StreamContext, key: ChannelKey, error: StreamError) {
@@ -172,8 +190,10 @@ impl<T: 'static> Channels<T> {
         }
         // Bytes that have all arrived stay readable, unless the right to read them has ended.
         let is_withdrawn = matches!(error, StreamError::Broken(ReferenceError::Revoked | ReferenceError::GiftExpired));
+        let (timings, is_payload) = self.clocks.remove(key, context.link.now()).unwrap_or_default();
+        context.table.record_timings(id, timings);
         context.table.end(id, unread.filter(|_| !is_withdrawn).ok_or_else(|| error.clone()));
-        self.events.push_back(StreamEvent { id, owner, payload, progress_at, error });
+        self.events.push_back(StreamEvent { id, owner, payload, progress_at, is_payload, timings, error });
     }
 
     fn advance_progress(&mut self, context: &mut StreamContext) {

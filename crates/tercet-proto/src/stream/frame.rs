@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::lengths::DeclaredLengths;
 use crate::packet::ChannelId;
+use crate::timings::StreamReport;
 use crate::wire::define_wire_enum;
 use crate::{LimitError, StreamError, Time};
 
@@ -32,5 +33,7 @@ define_wire_enum! {
         43 => Parked(channel: ChannelId),
         /// From the sender, just before the message that opens these channels. Needs `Features::STREAM_LENGTHS`.
         44 => Lengths(lengths: Box<DeclaredLengths>),
+        /// From either end, before its `End`, `Abort` or `Stop`: what that end has measured.
+        63 => Timings { channel: ChannelId, is_sender: bool, report: StreamReport },
     }
 }

@@ -27,7 +27,7 @@ pub(crate) use self::session::Streams;
 pub(crate) use self::table::StreamTable;
 use crate::config::KIB;
 use crate::link::ChannelKey;
-use crate::{StreamError, Time};
+use crate::{StreamError, Time, Timings};
 
 /// An estimate of the table entries and the task behind one end of a stream.
 pub(crate) const STREAM_OVERHEAD_BYTES: usize = KIB;
@@ -73,6 +73,8 @@ pub(crate) struct StreamEvent<T> {
     /// Present if the channel has delivered a complete payload.
     pub payload: Option<Vec<u8>>,
     pub progress_at: Time,
+    pub is_payload: bool,
+    pub timings: Timings,
     /// After a complete transfer, it is [`StreamError::Stopped`].
     pub error: StreamError,
 }

@@ -11,7 +11,7 @@ use super::channels::Channels;
 use super::lengths::DeclaredLengths;
 use super::{StreamContext, StreamEvent, StreamFrame, StreamId, StreamTerms};
 use crate::packet::ChannelId;
-use crate::{StreamError, Time};
+use crate::{StreamError, Time, Timings};
 
 /// Each channel has an owner of type `T`. [`Self::advance`] must follow any batch of other operations.
 #[derive(smart_default::SmartDefault)]
@@ -43,6 +43,7 @@ impl<T: 'static> Streams<T> {
         channels.progress.insert(key, terms, context.link.now());
         channels.owners.insert(key, (id, owner));
         let is_payload = matches!(kind, SendPayload(..) | RecvPayload(_));
+        channels.clocks.insert(key, is_payload, context.link.now());
         let result = context.table.open(id, context.link.key(), key).and_then(|expected_length| {
             match kind {
                 SendStream(_) => channels.send.insert_stream(channel, id, expected_length),
@@ -82,7 +83,9 @@ impl<T: 'static> Streams<T> {
     pub fn read(&mut self, context: &mut StreamContext, id: StreamId) -> Poll<Result<Option<Bytes>, StreamError>> {
         let Some((channels, Recv(channel))) = self.find(context, id) else { return context.table.read(id) };
         channels.progress.record_start(Recv(channel));
-        let chunk = ready!(channels.recv.read(context, channel));
+        let chunk = channels.recv.read(context, channel);
+        channels.clocks.record_wait(Recv(channel), chunk.is_pending(), context.link.now());
+        let chunk = ready!(chunk);
         channels.progress.record_consumption(Recv(channel), context.link.now());
         if chunk.is_none() {
             channels.fail(context, Recv(channel), StreamError::Stopped);
@@ -119,7 +122,9 @@ impl<T: 'static> Streams<T> {
 
     pub fn poll_capacity(&mut self, context: &mut StreamContext, id: StreamId) -> Poll<Result<usize, StreamError>> {
         let Some((channels, Send(channel))) = self.find(context, id) else { return context.table.poll_capacity(id) };
-        channels.send.poll_capacity(context, channel).map(Ok)
+        let capacity = channels.send.poll_capacity(context, channel);
+        channels.clocks.record_wait(Send(channel), capacity.is_pending(), context.link.now());
+        capacity.map(Ok)
     }
 
     pub fn reserve(&mut self, context: &mut StreamContext, id: StreamId, byte_count: usize) {
@@ -134,11 +139,16 @@ impl<T: 'static> Streams<T> {
         while !chunk.is_empty() && channels.send.write(context, channel, chunk).is_ready() {
             channels.progress.record_progress(Send(channel), context.link.now());
         }
+        channels.clocks.record_wait(Send(channel), !chunk.is_empty(), context.link.now());
     }
 
     pub fn finish(&mut self, context: &mut StreamContext, id: StreamId) {
         match self.find(context, id) {
-            Some((channels, Send(channel))) => channels.send.finish(context, channel),
+            Some((channels, key @ Send(channel))) => {
+                channels.clocks.record_wait(key, true, context.link.now());
+                channels.report_timings(context, key);
+                channels.send.finish(context, channel);
+            }
             _ => context.table.fail(id, StreamError::Aborted("it ended before it was sent".into())),
         }
     }
@@ -225,6 +235,12 @@ impl<T: 'static> Streams<T> {
             Recv(channel) => channels.recv.find_queue_limit(channel),
         };
         if memory_limit.is_some() { Some(now) } else { channels.progress.find_restart_time(key) }
+    }
+
+    pub fn compute_timings(&mut self, context: &StreamContext, id: StreamId) -> Timings {
+        let open =
+            self.find(context, id).and_then(|(channels, key)| channels.clocks.compute_timings(key, context.link.now()));
+        open.unwrap_or_else(|| context.table.find_timings(id))
     }
 
     pub fn send_count(&self) -> usize {

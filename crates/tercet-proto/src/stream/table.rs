@@ -8,20 +8,25 @@ use slotmap::SlotMap;
 
 use super::buffer::RecvBuffer;
 use super::{ChannelKey, StreamId};
-use crate::StreamError;
 use crate::io::SessionKey;
+use crate::{StreamError, Timings};
 
 /// The operations that [`Streams`](super::Streams) also has are for streams without a session.
 #[derive(Default)]
 pub(crate) struct StreamTable {
     handles: SlotMap<StreamId, Handle>,
     ready: VecDeque<StreamId>,
+    /// The watched streams that have ended.
+    ended: VecDeque<(StreamId, Timings)>,
 }
 
 struct Handle {
     state: State,
     application: Application,
     declared_length: Option<u64>,
+    /// Set when its channel ends.
+    timings: Timings,
+    is_watched: bool,
 }
 
 enum State {
@@ -49,6 +54,8 @@ impl StreamTable {
             state: State::Unsent(expected_length),
             application: Application::Active,
             declared_length: None,
+            timings: Timings::default(),
+            is_watched: false,
         })
     }
 
@@ -73,12 +80,24 @@ impl StreamTable {
     }
 
     pub fn has_ready(&self) -> bool {
-        !self.ready.is_empty()
+        !self.ready.is_empty() || !self.ended.is_empty()
     }
 
     /// Returns a stream that has data or capacity, has ended, or has failed.
     pub fn pop_ready(&mut self) -> Option<StreamId> {
         self.ready.pop_front()
+    }
+
+    /// Returns a watched stream that has ended.
+    pub fn pop_timings(&mut self) -> Option<(StreamId, Timings)> {
+        self.ended.pop_front()
+    }
+
+    pub fn watch_timings(&mut self, id: StreamId) {
+        self.handles[id].is_watched = true;
+        if matches!(self.handles[id].state, State::Complete(_) | State::Failed(_)) {
+            self.report_timings(id);
+        }
     }
 
     pub fn read(&mut self, id: StreamId) -> Poll<Result<Option<Bytes>, StreamError>> {
@@ -99,7 +118,10 @@ impl StreamTable {
     pub fn close(&mut self, id: StreamId) {
         match self.find_channel(id) {
             Some(_) => self.handles[id].application = Application::Absent,
-            None => drop(self.handles.remove(id)),
+            None => {
+                self.report_timings(id);
+                self.handles.remove(id);
+            }
         }
     }
 
@@ -137,6 +159,7 @@ impl StreamTable {
 
     /// Leaves the application the rest of a complete stream, or an error.
     pub(super) fn end(&mut self, id: StreamId, result: Result<RecvBuffer, StreamError>) {
+        self.report_timings(id);
         let Some(handle) = self.handles.get_mut(id) else { return };
         if handle.application == Application::Absent {
             self.handles.remove(id);
@@ -148,6 +171,27 @@ impl StreamTable {
         }
         handle.state = result.map_or_else(State::Failed, State::Complete);
         self.wake(id);
+    }
+
+    /// Precedes [`Self::end`] for a stream that has had a channel.
+    pub(super) fn record_timings(&mut self, id: StreamId, timings: Timings) {
+        if let Some(handle) = self.handles.get_mut(id) {
+            handle.timings = timings;
+        }
+    }
+
+    /// Returns the timings of a stream that has no channel.
+    pub(super) fn find_timings(&self, id: StreamId) -> Timings {
+        let find_unpolled = || self.ended.iter().find(|ended| ended.0 == id).map(|ended| ended.1);
+        self.handles.get(id).map(|handle| handle.timings).or_else(find_unpolled).unwrap_or_default()
+    }
+
+    fn report_timings(&mut self, id: StreamId) {
+        if let Some(handle) = self.handles.get_mut(id)
+            && std::mem::take(&mut handle.is_watched)
+        {
+            self.ended.push_back((id, handle.timings));
+        }
     }
 
     pub(super) fn suspend<T>(&mut self, id: StreamId) -> Poll<T> {

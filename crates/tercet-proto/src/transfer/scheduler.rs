@@ -270,7 +270,7 @@ impl TransferScheduler {
         self.update_pacer(now, |pacer| pacer.contention.record_new_session(now));
     }
 
-    pub(super) fn is_queued(&self, key: SessionKey) -> bool {
+    pub fn is_queued(&self, key: SessionKey) -> bool {
         self.flows.get(&key).is_some_and(|flow| flow.request.is_some())
     }
 

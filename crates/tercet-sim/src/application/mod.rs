@@ -194,6 +194,9 @@ impl Application {
                 world.record_event(self.node, tercet_check::Event::Drop { object });
             }
             Event::StreamReady(stream) => self.poll_stream(world, stream),
+            Event::HandoffEnded { .. } | Event::StreamEnded { .. } => {
+                unreachable!("the application watches no timings")
+            }
             Event::Revoked { revoker, result } => self.end_revocation(world, revoker, result),
             Event::RequestCancelled(_) | Event::RequestDeadlineChanged(..) | Event::RequestResumed(_) => {
                 world.timeline.count_variant("event", &event)

@@ -12,6 +12,7 @@ use crate::context::{CallLifetime, StatusChange};
 use crate::node::WeakNode;
 use crate::payload::{Attachments, Received};
 use crate::shared::{State, StateGuard};
+use crate::telemetry::EndedOperation;
 
 pub(super) enum Notification {
     ChangeStatus(CallLifetime, StatusChange),
@@ -19,6 +20,7 @@ pub(super) enum Notification {
     SpawnHandler(BoxFuture<()>),
     Wake(Waker),
     WakeAll(Arc<Notify>),
+    RecordTimings(Box<EndedOperation>),
     /// The arguments of a refused call, or the reply to a call whose [`Call`](crate::Call) was dropped.
     DropMessage(IncomingMessage),
     Revoked(Vec<oneshot::Sender<Result<(), ReferenceError>>>, Result<(), ReferenceError>),
@@ -33,6 +35,7 @@ impl Notification {
             Self::SpawnHandler(task) => drop(node.shared().runtime.spawn(task)),
             Self::Wake(waker) => waker.wake(),
             Self::WakeAll(waiters) => waiters.notify_waiters(),
+            Self::RecordTimings(operation) => operation.record(&node.shared().settings.telemetry),
             Self::DropMessage(message) => drop(Received::new(&node.upgrade(), message)),
             Self::Revoked(senders, result) => senders.into_iter().for_each(|sender| _ = sender.send(result.clone())),
         }
@@ -50,17 +53,23 @@ pub(super) fn convert_event(state: &mut State, event: Event) -> Option<Notificat
             state.handlers.released_objects.extend(state.objects.remove(key));
             None
         }
-        Event::CallEnded { call, result } => {
+        Event::CallEnded { call, result, timings } => {
             // A dropped nested call counts as cancelled, so later calls and gifts do not depend on it.
             if result.is_err() && state.calls.find_nested(call).is_some_and(|nested| nested.is_dropped) {
                 state.endpoint.call(call).mark_error_read();
             }
-            match state.calls.complete(call, result) {
+            match state.calls.complete(call, result, timings) {
                 Ok(waker) => Some(Notification::Wake(waker)),
                 Err(reply) => reply.map(Notification::DropMessage),
             }
         }
         Event::ReferenceChanged(id) => state.reference_waiters.remove(&id).map(Notification::WakeAll),
+        Event::HandoffEnded { reference, timings } => {
+            state.timing_observers.end_handoff(reference, timings).map(Notification::RecordTimings)
+        }
+        Event::StreamEnded { stream, timings } => {
+            state.timing_observers.end_stream(stream, timings).map(Notification::RecordTimings)
+        }
         Event::Revoked { revoker, result } => Some(Notification::Revoked(state.revocations.remove(&revoker)?, result)),
         _ => None,
     }

@@ -36,7 +36,7 @@ pub(crate) struct IncomingTables {
 impl IncomingTables {
     pub(super) fn new(node: &Node, references: &[ReferenceId], streams: &[StreamId]) -> Box<Self> {
         Box::new(Self {
-            references: references.iter().map(|&id| Reference::new(node, id)).collect(),
+            references: references.iter().map(|&id| Reference::new_incoming(node, id)).collect(),
             streams: streams.iter().map(|&id| ByteStream::new_incoming(node, id)).collect(),
         })
     }
@@ -190,6 +190,7 @@ impl Serialize for ByteStream {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serialize_attachment(serializer, STREAM_TYPE, |tables| {
             tables.sources.push(self.take_source()?);
+            tables.trackers.extend(self.find_tracker().map(|tracker| (tables.sources.len() - 1, tracker)));
             Ok(tables.sources.len() - 1)
         })
     }

@@ -22,7 +22,8 @@ pub(crate) use self::encode::Encoder;
 use crate::context::CallLifetime;
 use crate::shared::Shared;
 use crate::stream::{Source, spawn_sender};
-use crate::{Node, NodeId, Reference};
+use crate::telemetry::{observe_stream, track_stream};
+use crate::{Node, NodeId, Reference, StreamTracker};
 
 /// The start of every `Result::Err`: a map of one entry, and its key.
 const ERR_PREFIX: &[u8] = b"\x81\xa3Err";
@@ -85,6 +86,8 @@ pub(crate) struct Attachments {
     references: Vec<Reference>,
     sources: Vec<Source>,
     stream_ids: Vec<StreamId>,
+    /// By index in `sources`.
+    trackers: Vec<(usize, StreamTracker)>,
     /// Whether the value is a result whose first reference receives pipelined calls. They must not reach, for example,
     /// a reference inside an `Err`.
     pub is_pipeline_target: bool,
@@ -92,7 +95,9 @@ pub(crate) struct Attachments {
 
 impl Attachments {
     pub(crate) fn start_streams(self, shared: &Arc<Shared>) {
+        self.trackers.into_iter().for_each(|(index, tracker)| track_stream(shared, self.stream_ids[index], tracker));
         for (id, source) in self.stream_ids.into_iter().zip(self.sources) {
+            observe_stream(shared, id, "outgoing");
             // The destructor of a chunk is user code. Its panic aborts the stream.
             _ = catch_unwind(AssertUnwindSafe(|| spawn_sender(shared, id, source)));
         }

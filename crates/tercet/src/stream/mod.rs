@@ -44,7 +44,8 @@ pub(crate) use self::sender::spawn_sender;
 pub(crate) use self::source::Source;
 pub use self::writer::ByteWriter;
 use crate::context::{CallLifetime, ParentWatch};
-use crate::{Node, StreamError};
+use crate::telemetry::{observe_stream, track_stream};
+use crate::{Node, StreamError, StreamTracker};
 
 /// How often a reader that is slow to use a chunk reports its progress.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
@@ -103,6 +104,7 @@ struct Inner {
     progress: Progress,
     /// The address of the waker of the latest read.
     reader_address: usize,
+    tracker: OnceLock<StreamTracker>,
 }
 
 /// When the use of a partially read chunk was last reported as progress.
@@ -261,6 +263,33 @@ impl ByteStream {
         self.write_with_sync(file, true).await
     }
 
+    /// Returns a handle that tells where the stream's time went: admission, the network, its source or its reader.
+    ///
+    /// Call it on a stream that you are about to send, or on one that you have received.
+    ///
+    /// ```
+    #[doc = include_str!("../../tests/doctest-prelude.txt")]
+    /// # let (stream, directory) = (ByteStream::from(vec![0; 8]), tempfile::tempdir()?);
+    /// let tracker = stream.track_timings();
+    /// stream.save(directory.path().join("artifact")).await?;
+    /// println!("download: {}", tracker.timings()); // 3.20s (admission 3.00s, network 150.00ms, reader 50.00ms)
+    /// # Ok(()) });
+    /// ```
+    pub fn track_timings(&self) -> StreamTracker {
+        let create_tracker = || {
+            let tracker = StreamTracker::new();
+            if let Origin::Remote(receiver) = &*self.0.origin.lock() {
+                track_stream(receiver.node.shared(), receiver.id, tracker.clone());
+            }
+            tracker
+        };
+        self.0.tracker.get_or_init(create_tracker).clone()
+    }
+
+    pub(crate) fn find_tracker(&self) -> Option<StreamTracker> {
+        self.0.tracker.get().cloned()
+    }
+
     /// Returns `None` unless this stream was received. For the Python package.
     #[doc(hidden)]
     pub fn find_upstream(&self) -> Option<Upstream> {
@@ -270,6 +299,7 @@ impl ByteStream {
 
     /// Takes ownership of the incoming stream `id`.
     pub(crate) fn new_incoming(node: &Node, id: StreamId) -> Self {
+        observe_stream(node.shared(), id, "incoming");
         Self::new(Origin::Remote(Arc::new(Receiver {
             node: node.clone(),
             id,
@@ -334,6 +364,7 @@ impl ByteStream {
             is_read: false,
             progress: Progress::default(),
             reader_address: 0,
+            tracker: OnceLock::new(),
         }))
     }
 

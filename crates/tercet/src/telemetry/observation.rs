@@ -6,7 +6,6 @@ use std::panic::AssertUnwindSafe;
 use futures_util::FutureExt;
 use tercet_proto::log_limited;
 use tracing::field::{Empty, display};
-use tracing::level_filters::LevelFilter;
 use tracing::{Instrument, Span, debug_span};
 
 use super::trace::{CURRENT, Trace};
@@ -14,7 +13,7 @@ use super::{CallMetrics, Telemetry};
 use crate::call::Method;
 use crate::object::{HandlerFuture, HandlerResult, convert_panic};
 use crate::payload::Encoded;
-use crate::{CallError, CallInfo, Interceptor, Metadata, Node, RejectReason, RequestError};
+use crate::{CallError, CallInfo, Interceptor, Metadata, Node, Operation, RejectReason, RequestError, Timings};
 
 pub(crate) struct Observation {
     node: Node,
@@ -27,13 +26,13 @@ pub(crate) struct Observation {
 
 /// The `otel` and `rpc` fields follow OpenTelemetry's conventions.
 macro_rules! create_span {
-    ($(parent: $parent:expr,)? $name:literal, $kind:literal, $node:expr, $call:expr) => {
+    ($(parent: $parent:expr,)? $name:literal, $kind:literal, $node:expr, $call:expr $(, $field:ident)*) => {
         debug_span!(
             target: "tercet", $(parent: $parent,)? $name,
             node = $node.name(), interface = $call.interface(), method = $call.method(), caller = %$call.caller(),
             trace_id = Empty, span_id = Empty, parent_span_id = Empty, error = Empty,
             otel.name = format!("{}/{}", $call.interface(), $call.method()), otel.kind = $kind,
-            otel.status_code = Empty, rpc.system = "tercet",
+            otel.status_code = Empty, rpc.system = "tercet", $($field = Empty,)*
         )
     };
 }
@@ -45,7 +44,20 @@ impl Observation {
         (current.is_some() || Self::is_needed(node, metadata)).then(|| {
             let mut call = CallInfo::new(method.interface, &method.name, node.id(), metadata.clone());
             let parent = Trace::extract(call.metadata_mut()).or(current);
-            Self::new(node, create_span!("call", "client", node, call), call, parent, true)
+            let span = create_span!(
+                "call",
+                "client",
+                node,
+                call,
+                handshake_us,
+                fence_us,
+                admission_us,
+                network_us,
+                queue_us,
+                handler_us,
+                unknown_us
+            );
+            Self::new(node, span, call, parent, true)
         })
     }
 
@@ -57,12 +69,7 @@ impl Observation {
     #[inline]
     pub(crate) fn is_needed(node: &Node, metadata: &Metadata) -> bool {
         let telemetry = &node.shared().settings.telemetry;
-        // Even a disabled span costs about 150 instructions if a dependency enables the `log` feature of `tracing`.
-        !metadata.is_empty()
-            || telemetry.metrics_interval.is_some()
-            || !telemetry.interceptors.is_empty()
-            || LevelFilter::current() >= LevelFilter::DEBUG
-                && tracing::span_enabled!(target: "tercet", tracing::Level::DEBUG)
+        !metadata.is_empty() || !telemetry.interceptors.is_empty() || telemetry.is_recording()
     }
 
     fn new(node: &Node, span: Span, mut call: CallInfo, parent: Option<Trace>, is_declared: bool) -> Box<Self> {
@@ -76,6 +83,10 @@ impl Observation {
     pub(crate) fn start_call(&mut self) -> Result<Box<[u8]>, RejectReason> {
         self.intercept(Interceptor::before_call).map_err(RejectReason::Refused)?;
         self.call.metadata().encode().map_err(RejectReason::InvalidArguments)
+    }
+
+    pub(crate) fn record_timings(&self, timings: &Timings) {
+        self.telemetry().record_timings(Operation::Call, &self.span, timings);
     }
 
     /// `is_err` is whether the method returned an `Err` of its own.

@@ -150,7 +150,10 @@ impl Endpoint {
         self.0.run_tasks();
         let tables = &mut self.0.tables;
         let Some(event) = tables.outbox.events.pop_front() else {
-            return tables.streams.pop_ready().map(Event::StreamReady);
+            return match tables.streams.pop_ready() {
+                Some(stream) => Some(Event::StreamReady(stream)),
+                None => tables.streams.pop_timings().map(|(stream, timings)| Event::StreamEnded { stream, timings }),
+            };
         };
         // A call's ID is not reused, and an object is counted, until the driver has seen its last event.
         match event {
@@ -348,6 +351,7 @@ impl Endpoint {
         statistics.stream_count = tables.streams.len();
         statistics.certificate_record_count = tables.revokers.entries.len();
         statistics.counters = statistics.counters + tables.calls.counters.clone();
+        statistics.counters.timings = tables.timings.all_sessions;
         for (_, session) in self.0.sessions.iter() {
             statistics.retained_session_count += usize::from(session.peer.is_ended() && session.link.is_absent());
             statistics.hosted_reference_count += session.exports.len();
@@ -384,6 +388,7 @@ impl Endpoint {
                     incoming_call_count: session.exports.usage().call_count(),
                     stream_count: session.streams.len(),
                     buffered_bytes: session.peer.account.total(),
+                    timings: self.0.tables.timings.get_session_totals(key),
                     ..link.statistics(&self.0.transport)
                 })
             })

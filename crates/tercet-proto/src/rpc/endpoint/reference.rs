@@ -104,6 +104,19 @@ impl<'a> ReferenceHandle<'a> {
         matches!(self.partition.tables.references[self.id].state, State::Failed(_))
     }
 
+    /// Returns where the time of the handoff went, or has gone so far.
+    pub fn compute_timings(&self) -> Timings {
+        self.partition.tables.references[self.id].clock.compute_timings(self.partition.tables.now)
+    }
+
+    /// Requests [`Event::HandoffEnded`], or returns the timings of a handoff that has ended. The event also follows if
+    /// the reference is released first.
+    pub fn watch_timings(&mut self) -> Option<Timings> {
+        let reference = &mut self.partition.tables.references[self.id];
+        reference.is_timed = !reference.clock.has_ended();
+        reference.clock.has_ended().then(|| self.compute_timings())
+    }
+
     /// Returns the object's identity, which a placeholder, a lookup or a promise learns only later.
     pub fn object_id(&self) -> Option<ObjectId> {
         self.partition.tables.references[self.id].object

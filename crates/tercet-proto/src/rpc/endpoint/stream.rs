@@ -80,6 +80,17 @@ impl StreamHandle<'_> {
         self.partition.update_stream(self.id, |streams, context| streams.find_timeout_start(context, self.id))
     }
 
+    /// Returns where the time of the stream went, or has gone so far. A closed stream has timings until its
+    /// [`Event::StreamEnded`] is polled.
+    pub fn compute_timings(&mut self) -> Timings {
+        self.partition.update_stream(self.id, |streams, context| streams.compute_timings(context, self.id))
+    }
+
+    /// Requests one [`Event::StreamEnded`], also for a stream that has ended or is never sent.
+    pub fn watch_timings(&mut self) {
+        self.partition.tables.streams.watch_timings(self.id);
+    }
+
     /// Gives up a stream. An unfinished outgoing stream is aborted.
     pub fn close(&mut self) {
         self.partition.update_stream(self.id, |streams, context| streams.close(context, self.id));

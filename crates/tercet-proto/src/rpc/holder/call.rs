@@ -9,6 +9,7 @@ use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::ids::{Position, Waiver};
 use crate::rpc::partition::{Outbox, Task};
 use crate::time::Timer;
+use crate::timings::CallClock;
 use crate::{MethodName, ReferenceId, StreamId, Time};
 
 /// Other modules can only read it.
@@ -50,6 +51,7 @@ pub(in crate::rpc) struct Call {
     /// Its outcome was reported, but it must still run, so a drain waits for it.
     pub delays_drain: bool,
     pub progress_at: Time,
+    pub(super) clock: CallClock,
     pub(super) timer: Timer,
 }
 

@@ -8,7 +8,7 @@ use crate::rpc::ids::Route;
 use crate::rpc::partition::{ImportMessage, SessionMessage, Tables, Task};
 use crate::time::Timer;
 use crate::timers::PROBE_INTERVAL;
-use crate::{Certificate, Event, NodeId, ReferenceError, ReferenceId, Time};
+use crate::{Certificate, Event, NodeId, Operation, ReferenceError, ReferenceId, Time};
 
 impl Tables {
     /// Creates a reference with one handle.
@@ -28,6 +28,7 @@ impl Tables {
     pub fn remove_if_unused(&mut self, id: ReferenceId) {
         let reference = &self.references[id];
         if reference.is_unused() && reference.route.is_none() && reference.calls.is_empty() {
+            self.report_handoff_timings(id);
             self.replace_state(id, State::Promised);
             self.references.remove(id);
         }
@@ -39,6 +40,7 @@ impl Tables {
         if matches!(reference.state, State::Promised | State::Lazy) {
             let deadline = self.now + self.config.handoff_timeout;
             (reference.state, reference.handoff.deadline) = (State::Waiting, deadline);
+            reference.clock.record_start(self.now);
             // The giver is told of a silent host early, and then probes it.
             let due_at = deadline.min(self.now + PROBE_INTERVAL);
             self.holder_timers.arm(&mut reference.timer, HolderTimer::Reference(id), due_at);
@@ -91,6 +93,7 @@ impl Tables {
             return None;
         }
         reference.handoff.capability = fallback.handoff.capability.take();
+        reference.clock.apply_fallback(&fallback.clock);
         std::mem::swap(&mut reference.route, &mut fallback.route);
         std::mem::swap(&mut reference.import, &mut fallback.import);
         (reference.peer, reference.object) = (fallback.peer, fallback.object);
@@ -106,6 +109,10 @@ impl Tables {
         match &mut self.references[id].state {
             State::Confirmed { is_open: was_open } => *was_open |= is_open,
             _ => self.settle_reference(id, State::Confirmed { is_open }),
+        }
+        self.references[id].clock.record_confirmation(self.now);
+        if is_open {
+            self.record_handoff_end(id);
         }
         self.outbox.schedule_reference(id);
     }
@@ -190,9 +197,27 @@ impl Tables {
     }
 
     fn settle_reference(&mut self, id: ReferenceId, state: State) {
+        if !matches!(state, State::Confirmed { .. }) {
+            self.record_handoff_end(id);
+        }
         self.replace_state(id, state);
         self.outbox.emit(Event::ReferenceChanged(id));
         self.outbox.schedule_reference(id);
+    }
+
+    fn record_handoff_end(&mut self, id: ReferenceId) {
+        let reference = &mut self.references[id];
+        if let Some(timings) = reference.clock.record_end(self.now) {
+            self.timings.record(reference.peer, Operation::Handoff, &timings);
+        }
+        self.report_handoff_timings(id);
+    }
+
+    fn report_handoff_timings(&mut self, id: ReferenceId) {
+        let reference = &mut self.references[id];
+        if std::mem::take(&mut reference.is_timed) {
+            self.outbox.emit(Event::HandoffEnded { reference: id, timings: reference.clock.compute_timings(self.now) });
+        }
     }
 
     /// Releases what the previous state held.

@@ -11,6 +11,7 @@ use crate::lazy_box::LazyBox;
 use crate::rpc::frame::IssuedCertificates;
 use crate::rpc::ids::{PlaceholderNumber, Position, Route};
 use crate::time::Timer;
+use crate::timings::HandoffClock;
 use crate::{ForeignGift, NodeId, ObjectId, ReferenceError, ReferenceId, Time};
 
 #[derive(Default)]
@@ -46,6 +47,9 @@ pub(in crate::rpc) struct Reference {
     pub must_accept: bool,
     /// Its gifts wait for a reading of the host's clock.
     pub awaits_host_clock: bool,
+    pub clock: HandoffClock,
+    /// The driver awaits [`Event::HandoffEnded`](crate::Event::HandoffEnded).
+    pub is_timed: bool,
     pub(super) capacity_wait: Option<CapacityWait>,
     pub(super) timer: Timer,
 }

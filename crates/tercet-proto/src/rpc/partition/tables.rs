@@ -13,6 +13,7 @@ use crate::rpc::node::{NodeState, Object};
 use crate::rpc::session::SpareQueues;
 use crate::stream::StreamTable;
 use crate::time::TimerSet;
+use crate::timings::TimingTable;
 use crate::{Config, Event, ReferenceError, ReferenceId, RejectReason, Time};
 
 pub(in crate::rpc) struct Tables {
@@ -30,6 +31,7 @@ pub(in crate::rpc) struct Tables {
     pub revokers: Revokers,
     pub streams: StreamTable,
     pub holder_timers: TimerSet<HolderTimer>,
+    pub timings: TimingTable,
 
     pub timers: TimerSet<TimerKey>,
     pub bulk_methods: BulkMethods,
@@ -68,6 +70,7 @@ impl Tables {
             references: SlotMap::default(),
             budgets: CallBudgets::default(),
             holder_timers: TimerSet::default(),
+            timings: TimingTable::default(),
             calls: Calls::default(),
             revokers: Revokers::default(),
             streams: StreamTable::default(),

@@ -66,7 +66,7 @@ impl ActiveSession<'_> {
         crate::log_line!(DEBUG, peer = ?self.context.peer.node_id, "session established");
         self.context.peer.info = Some(info);
         imports::handle_established(&mut self.context);
-        self.exports.update_all(&mut self.context, |export, context| export.send_confirmation(context));
+        self.exports.update_all(&mut self.context, |export, context| export.send_confirmation(context, Duration::ZERO));
     }
 
     /// Handles the next bytes of a channel.
@@ -303,7 +303,8 @@ impl ActiveSession<'_> {
     #[inline(never)]
     fn handle_stream_event(&mut self, event: StreamEvent<StreamOwner>) {
         let context = &mut self.context;
-        let StreamEvent { id, owner, payload, progress_at, error } = event;
+        context.tables.record_channel_timings(context.link.key(), &event);
+        let StreamEvent { id, owner, payload, progress_at, error, .. } = event;
         match owner {
             StreamOwner::Call(call) => context.tables.remove_channel(call, id, progress_at, &error),
             StreamOwner::Result(call, message) => {

@@ -135,6 +135,7 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
             timeout,
             made_at: local_made_at,
             arrived_at: arrival_time.max(local_made_at),
+            clock: Default::default(),
             promise,
             resolves_promise: true,
             schedule: Schedule::Normal,

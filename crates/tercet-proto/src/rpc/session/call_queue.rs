@@ -10,6 +10,7 @@ use crate::link::LinkHandle;
 use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::ids::{Position, ReferenceNumber, Waiver};
 use crate::rpc::spare::SpareBuffers;
+use crate::timings::RequestClock;
 use crate::{IncomingMessage, MethodName, StreamId, Time};
 
 /// What the host keeps of a call until it replies.
@@ -22,6 +23,7 @@ pub(in crate::rpc) struct IncomingCall {
     /// When the caller made the call, in this node's clock and neglecting the network's delay.
     pub made_at: Time,
     pub arrived_at: Time,
+    pub clock: RequestClock,
     /// The export that holds the calls which are pipelined on the result.
     pub promise: Option<ReferenceNumber>,
     /// Cleared if the first reference of the result is not the promised one.
@@ -283,6 +285,7 @@ impl CallQueue {
         if call.has_handler_timeout() {
             call.made_at = now;
         }
+        call.clock.record_start(now);
         let parts = (call.method.clone(), take(message), take(metadata));
         let call =
             IncomingCall { method: take(&mut call.method), attachments: call.attachments.take(), schedule, ..*call };
@@ -324,6 +327,13 @@ impl CallQueue {
         let call = self.find_running_index(position).and_then(|index| self.calls.running.remove(index))?;
         self.calls.charged_bytes -= call.charge;
         Some(call)
+    }
+
+    /// Records that the queued calls no longer wait for their export's fence.
+    pub fn record_opening(&mut self, now: Time) {
+        if !self.calls.queued.is_empty() {
+            self.calls.queued.iter_mut().for_each(|queued| queued.call.clock.record_opening(now));
+        }
     }
 
     /// Returns the running and then the queued calls, in order.

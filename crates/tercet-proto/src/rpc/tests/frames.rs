@@ -15,7 +15,7 @@ fn ignore_a_reply_to_a_call_on_an_unresolved_promise() {
 
     let reference = network.find_route(promise).number;
     let call = CallName { reference, position: Position(0) };
-    let reply = ImportFrame::Reply { call, resolves_promise: false, message: create_message(0) };
+    let reply = ImportFrame::Reply { call, resolves_promise: false, message: create_message(0), report: None };
     network.send_frame(CALLEE, request.id.session, &reply);
     network.endpoints[CALLEE]
         .request(request.id)
@@ -25,7 +25,7 @@ fn ignore_a_reply_to_a_call_on_an_unresolved_promise() {
         network.endpoints[HOST].request(id).finish(Ok(echo));
     }
     let results = network.take_events(CALLER).into_iter().filter_map(|event| match event {
-        Event::CallEnded { call, result: Ok(message) } if message.references.is_empty() => {
+        Event::CallEnded { call, result: Ok(message), .. } if message.references.is_empty() => {
             Some((call, message.payload))
         }
         _ => None,

@@ -50,7 +50,7 @@ fn finish_requests(network: &mut Network, call: CallId) -> (Vec<usize>, Result<(
         }
     }
     let outcome = network.take_events(CALLEE).into_iter().find_map(|event| match event {
-        Event::CallEnded { call: id, result } if id == call => Some(result.map(drop)),
+        Event::CallEnded { call: id, result, .. } if id == call => Some(result.map(drop)),
         _ => None,
     });
     (hosts, outcome.unwrap())

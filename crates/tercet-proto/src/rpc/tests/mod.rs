@@ -215,7 +215,9 @@ impl Network {
     /// Returns the reported outcome of one of `CALLER`'s calls.
     fn find_outcome(&self, id: CallId) -> Option<Result<(), CallError>> {
         self.events[CALLER].iter().find_map(|event| match event {
-            Event::CallEnded { call, result } if *call == id => Some(result.as_ref().map(drop).map_err(Clone::clone)),
+            Event::CallEnded { call, result, .. } if *call == id => {
+                Some(result.as_ref().map(drop).map_err(Clone::clone))
+            }
             _ => None,
         })
     }

@@ -5,11 +5,15 @@ use std::time::Duration;
 use slotmap::Key;
 
 use super::Channel;
+use crate::io::SessionKey;
 use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::holder::call::{Call, Content, Delivery, Evidence};
 use crate::rpc::ids::Position;
 use crate::rpc::message::MAX_INLINE_BYTES;
 use crate::rpc::partition::{Tables, Task};
+use crate::rpc::session::StreamOwner;
+use crate::stream::StreamEvent;
+use crate::timings::HostReport;
 use crate::*;
 
 impl Tables {
@@ -27,6 +31,7 @@ impl Tables {
         let call = &mut self.calls.entries[id];
         let reference = &mut self.references[call.reference];
         call.delivery = Delivery::Sent { credit, is_replayable };
+        call.clock.record_transmission(self.now);
         call.earlier_wormhole_end = reference.import.wormhole_end;
         reference.calls.mark_sent();
         self.budgets.update(call.peer, |usage| usage.unsent_bytes -= call.charge);
@@ -67,6 +72,11 @@ impl Tables {
         let credit = call.credit();
         call.delivery = Delivery::Answered;
         credit
+    }
+
+    #[inline]
+    pub fn record_host_report(&mut self, id: CallId, report: Option<HostReport>) {
+        self.calls.entries[id].clock.record_report(report);
     }
 
     pub fn take_promise(&mut self, id: CallId) -> Option<ReferenceId> {
@@ -120,6 +130,7 @@ impl Tables {
         for id in self.references[reference].calls.sent() {
             let call = &mut self.calls.entries[id];
             (call.delivery, call.yield_count) = (Delivery::Unsent, 0);
+            call.clock.record_recall();
             self.budgets.update(call.peer, |usage| usage.unsent_bytes += call.charge);
             self.outbox.schedule_session(call.peer);
             promises.extend(call.promise);
@@ -158,8 +169,22 @@ impl Tables {
         let channel = Channel { stream, is_payload: payload_bytes.is_some() };
         self.calls.channels.insert((id, stream.data().as_ffi()), channel);
         call.has_channels |= payload_bytes.is_none_or(|byte_count| byte_count > MAX_INLINE_BYTES);
+        if payload_bytes.is_some() {
+            call.clock.record_payload_start(&self.references[call.reference].clock);
+        }
         if call.has_late_timeout {
             self.outbox.push(Task::SetStreamTimeout(stream, call.timeout));
+        }
+    }
+
+    /// Adds the timings of a channel that has ended to its call, if it is a payload, and otherwise to `session`.
+    pub fn record_channel_timings(&mut self, session: SessionKey, event: &StreamEvent<StreamOwner>) {
+        match event.owner {
+            _ if !event.is_payload => self.timings.record(session, Operation::Stream, &event.timings),
+            StreamOwner::Call(id) | StreamOwner::Result(id, _) if let Some(call) = self.calls.entries.get_mut(id) => {
+                call.clock.record_payload_end(&event.timings)
+            }
+            _ => {}
         }
     }
 

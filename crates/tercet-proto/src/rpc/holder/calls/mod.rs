@@ -21,6 +21,7 @@ use crate::rpc::frame::CallFlags;
 use crate::rpc::ids::Position;
 use crate::rpc::message::MAX_INLINE_BYTES;
 use crate::rpc::partition::{Tables, Task};
+use crate::timings::CallClock;
 use crate::*;
 
 #[derive(Default, Index)]
@@ -140,6 +141,7 @@ impl Tables {
             timeout: timeout.unwrap_or(self.config.call_timeout),
             has_own_timeout: timeout.is_some(),
             progress_at: self.now,
+            clock: CallClock::new(self.now),
             ..Call::default()
         });
         self.references[reference].calls.push(&mut self.calls.spare_lists, id, charge);
@@ -246,6 +248,9 @@ impl Tables {
             unread_errors
                 .insert(id, UnreadError { reference, position, error: error.clone(), is_dropped: false, is_abandoned });
         }
-        self.outbox.emit(Event::CallEnded { call: id, result });
+        let held = self.references.get(call.reference);
+        let timings = call.clock.compute_timings(self.now, held.map(|held| &held.clock));
+        self.timings.record(held.map_or(call.peer, |held| held.peer), Operation::Call, &timings);
+        self.outbox.emit(Event::CallEnded { call: id, result, timings });
     }
 }

@@ -236,6 +236,7 @@ impl Export {
             return Err(RequestError::Overloaded { delay: now - call.arrived_at });
         }
         self.queue.set_start_grace_end(now + START_GRACE_PERIOD);
+        self.queue.find_running(position).into_iter().for_each(|call| call.clock.record_start(now));
         Ok(())
     }
 

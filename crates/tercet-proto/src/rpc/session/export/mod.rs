@@ -7,6 +7,7 @@ mod retention;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use smart_default::SmartDefault;
 
@@ -22,7 +23,7 @@ use crate::rpc::ids::{CallName, Position, ReferenceNumber};
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::partition::{ExportMessage, Phase, Revocation, TimerKey};
 use crate::time::Timer;
-use crate::{ReferenceError, SessionError, StreamId, Time};
+use crate::{Features, ReferenceError, SessionError, StreamId, Time};
 
 const ACCEPTED: Option<Time> = Some(Time::MAX);
 
@@ -180,7 +181,8 @@ impl Export {
             ExportMessage::Open if matches!(self.state, State::Confirmed) => {
                 self.record_blocked_time(context.now());
                 (self.state, self.parent, self.is_blocker_reported) = (State::Open, None, false);
-                self.send_confirmation(context);
+                self.queue.record_opening(context.now());
+                self.send_confirmation(context, Duration::ZERO);
             }
             ExportMessage::Open => {}
             ExportMessage::Refuse { error, is_proof } => {
@@ -227,15 +229,21 @@ impl Export {
             }
             _ => self.rights.register(context.create_export_address(self.number), context.now()),
         };
+        let wait = match self.state {
+            State::Unconfirmed { deadline } => (context.now() + context.config().handoff_timeout) - deadline,
+            _ => Duration::ZERO,
+        };
+        self.queue.record_opening(context.now());
         match admission {
             Ok(()) => self.state = if self.parent.is_some() { State::Confirmed } else { State::Open },
             Err(error) => self.fail(context, error),
         }
-        self.send_confirmation(context);
+        self.send_confirmation(context, wait);
     }
 
     /// Does nothing during the handshake: the holder could issue a certificate that arrives before the key to verify it.
-    pub fn send_confirmation(&mut self, context: &mut Context) {
+    /// `wait` is how long the export was unconfirmed.
+    pub fn send_confirmation(&mut self, context: &mut Context, wait: Duration) {
         let object = self.object.as_ref().filter(|_| context.peer.info().is_some());
         if let (State::Confirmed | State::Open, Some(object)) = (&self.state, object) {
             let interface =
@@ -246,7 +254,8 @@ impl Export {
                 context.send(&ImportFrame::Draining);
             }
             let (reference, has_imports) = (self.number, context.tables.node.has_imports());
-            context.send(&ImportFrame::Confirm { reference, object_number, is_open, interface, has_imports });
+            let wait = context.link.get_features().contains(Features::TIMINGS).then_some(wait);
+            context.send(&ImportFrame::Confirm { reference, object_number, is_open, interface, has_imports, wait });
             // The check of a deferred start cannot wait for a round trip.
             if object.options.defers_start && self.start_deadline != ACCEPTED {
                 context.send(&ImportFrame::RequestAccept(reference));

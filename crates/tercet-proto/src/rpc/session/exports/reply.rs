@@ -12,6 +12,7 @@ use crate::rpc::session::call_queue::{IncomingCall, Schedule};
 use crate::rpc::session::context::{StreamOwner, create_stream_terms};
 use crate::rpc::session::throttle::{LARGE_REPLY_BYTES, check_reply_memory};
 use crate::stream::{ChannelKind, PayloadKind};
+use crate::timings::HostReport;
 use crate::transfer::Direction;
 use crate::*;
 
@@ -88,7 +89,8 @@ fn send_reply(
     let message = Message { references, stream_count: reply.streams.len(), payload };
     let has_payload_channel = matches!(message.payload, Payload::Channel { .. });
     context.announce_lengths(&reply.streams);
-    context.send_data(&ImportFrame::Reply { call: name, resolves_promise: call.resolves_promise, message });
+    let report = create_report(context, call);
+    context.send_data(&ImportFrame::Reply { call: name, resolves_promise: call.resolves_promise, message, report });
     let terms = create_stream_terms(name.reference, true, call.timeout);
     for &stream in &reply.streams {
         let owner = StreamOwner::Export(name.reference);
@@ -98,6 +100,12 @@ fn send_reply(
         let payload = std::mem::take(&mut reply.payload).into();
         context.open_channel(ChannelKind::SendPayload(payload, PayloadKind::Result), terms, StreamOwner::Reply);
     }
+}
+
+#[inline]
+fn create_report(context: &Context, call: &IncomingCall) -> Option<HostReport> {
+    let has_feature = context.link.get_features().contains(Features::TIMINGS);
+    has_feature.then(|| call.clock.create_report(call.arrived_at, context.now()))
 }
 
 #[inline]
@@ -175,7 +183,7 @@ fn send_error(context: &mut Context, export: &mut Export, name: CallName, call: 
         }
         export.report_drop(context, call.position, (call.flags, call.waiver), reason);
     } else {
-        context.send(&ImportFrame::Failure { call: name, error });
+        context.send(&ImportFrame::Failure { call: name, error, report: create_report(context, call) });
     }
 }
 

@@ -9,6 +9,7 @@ use crate::rpc::message::{Message, Payload, compute_charge};
 use crate::rpc::partition::{HolderMessage, Tables};
 use crate::rpc::session::context::{StreamOwner, create_stream_terms};
 use crate::stream::ChannelKind;
+use crate::timings::HostReport;
 use crate::*;
 
 /// Returns `None` for a frame that names something which no longer exists.
@@ -16,7 +17,7 @@ use crate::*;
 pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) -> Option<()> {
     let Context { imports, tables, .. } = context;
     match frame {
-        ImportFrame::Confirm { reference, object_number, is_open, interface, has_imports } => {
+        ImportFrame::Confirm { reference, object_number, is_open, interface, has_imports, wait } => {
             imports.hosts_results.get_or_insert(!has_imports);
             let id = *imports.entries.get(&reference)?;
             let reference = &mut tables.references[id];
@@ -26,6 +27,7 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
                     let is_lookup = matches!(reference.handoff.capability, Some(Capability::Uri(_)));
                     reference.interface = (is_lookup && !interface.is_empty()).then(|| interface.into());
                     reference.object = context.peer.create_object_id(object_number);
+                    reference.clock.record_report(wait);
                 }
                 _ => return None,
             }
@@ -50,11 +52,12 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
                 context.send(&ExportFrame::Accept(number));
             }
         }
-        ImportFrame::Reply { call, resolves_promise, message } => {
-            handle_reply(context, call, resolves_promise, message)
+        ImportFrame::Reply { call, resolves_promise, message, report } => {
+            handle_reply(context, call, resolves_promise, message, report)
         }
-        ImportFrame::Failure { call, error } => {
+        ImportFrame::Failure { call, error, report } => {
             let id = take_answered_call(context, call, false)?;
+            context.tables.record_host_report(id, report);
             context.tables.break_promise(id, Evidence::NONE_STARTED);
             context.tables.end_call(id, Err(error));
         }
@@ -165,10 +168,17 @@ fn take_answered_call(context: &mut Context, call: CallName, is_dropped: bool) -
 }
 
 #[inline]
-fn handle_reply(context: &mut Context, call: CallName, resolves_promise: bool, mut message: Message) {
+fn handle_reply(
+    context: &mut Context,
+    call: CallName,
+    resolves_promise: bool,
+    mut message: Message,
+    report: Option<HostReport>,
+) {
     let Some(id) = take_answered_call(context, call, false) else {
         return refuse_message(context, &mut message, StreamError::Stopped);
     };
+    context.tables.record_host_report(id, report);
     context.imports.backoff.iter_mut().for_each(|backoff| backoff.record_result());
     let mut admission = Limit::MessageBytes.check(message.payload.len(), context.config().max_message_bytes);
     if message.stream_count > 0 {

@@ -96,6 +96,8 @@ pub(super) fn abandon_speculation(context: &mut Context, id: ReferenceId, error:
 /// Starts the handoff of a reference that has no target.
 fn apply_descriptor(context: &mut Context, id: ReferenceId, descriptor: Descriptor) {
     let (giver, Context { imports, tables, peer, link, .. }) = (context.link.key(), &mut *context);
+    let is_resolved = !matches!(descriptor, Descriptor::Placeholder { certificate: None, .. });
+    tables.references[id].clock.record_descriptor(tables.now, is_resolved);
     match descriptor {
         Descriptor::Certificate { certificate, lazy_since } => {
             tables.references[id].giver = Some(giver);

@@ -26,6 +26,7 @@ use crate::rpc::holder::{Capability, Evidence, Import, SessionCredit, State};
 use crate::rpc::ids::{PlaceholderNumber, ReferenceNumber, Route};
 use crate::rpc::partition::{ImportMessage, Task};
 use crate::small_map::SmallMap;
+use crate::timings::HandoffClock;
 use crate::*;
 
 #[derive(Default)]
@@ -124,6 +125,7 @@ pub(super) fn insert_local(context: &mut Context, object_number: u64) -> (Refere
     context.tables.references[id].object = context.peer.create_object_id(object_number);
     let number = context.imports.allocate_number();
     insert_import(context, id, number);
+    context.tables.references[id].clock = HandoffClock::LOCAL;
     (id, number)
 }
 
@@ -149,6 +151,9 @@ pub(in crate::rpc) fn handle_message(context: &mut Context, message: ImportMessa
 pub(super) fn handle_established(context: &mut Context) {
     if let Some(dial) = &context.peer.dial {
         context.link.verify_peer_time(context.tables.now - dial.started_at);
+    }
+    for &id in context.imports.entries.values() {
+        context.tables.references[id].clock.record_route(context.tables.now, true);
     }
     let waiters = std::mem::take(&mut context.imports.waiters);
     context.imports.entries.values().chain(waiters.iter()).for_each(|&id| context.tables.outbox.schedule_reference(id));
@@ -267,6 +272,7 @@ fn insert_import(context: &mut Context, id: ReferenceId, number: ReferenceNumber
     (reference.peer, reference.route) = (session, Some(Route { session, number }));
     reference.import.is_unconfirmed = !reference.is_confirmed();
     reference.import.is_session_reused = context.peer.info().is_some();
+    reference.clock.record_route(context.tables.now, reference.import.is_session_reused);
     context.imports.unconfirmed_count += u32::from(reference.import.is_unconfirmed);
     context.imports.entries.insert(number, id);
     context.tables.outbox.schedule_reference(id);
