@@ -14,6 +14,8 @@ mod silent_peers;
 mod tcp;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod timings;
 mod udp;
 
 use std::sync::Arc;
