@@ -268,7 +268,8 @@ impl UntypedCall {
         let metadata = self.observation.as_mut().map(|observation| observation.start_call()).transpose()?;
         let find_callee = || shared.lock().endpoint.reference(target.id()).callee_id();
         let arguments = arguments.and_then(|arguments| arguments.prepare_gifts_for(node, find_callee));
-        let arguments = arguments.map_err(RejectReason::InvalidArguments)?;
+        let mut arguments = arguments.map_err(RejectReason::InvalidArguments)?;
+        self.observation.iter().for_each(|observation| arguments.set_trace(observation.trace()));
         if self.parent.as_ref().is_some_and(CallLifetime::has_ended) {
             return Err(RejectReason::Cancelled);
         }
@@ -367,6 +368,9 @@ impl UntypedCall {
         decode: impl FnOnce(Received) -> Result<T, String>,
     ) -> Result<T, CallError> {
         let is_err = self.observation.is_some() && reply.as_ref().is_ok_and(Received::is_err);
+        if let (Some(observation), Ok(reply)) = (&self.observation, &reply) {
+            reply.observe_attachments(observation.trace());
+        }
         let result = reply.and_then(|reply| {
             decode(reply).map_err(|message| CallError::OutcomeUnknown(UnknownReason::InvalidResult(message)))
         });

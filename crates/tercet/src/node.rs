@@ -89,7 +89,7 @@ impl Node {
 
     /// Obtains a reference to a published object, and waits for the host to confirm it.
     pub async fn connect<R: Remote>(&self, uri: &Uri) -> Result<R, ReferenceError> {
-        let reference = Reference::new_incoming(self, self.shared().update(|state| state.endpoint.connect(uri)));
+        let reference = Reference::new_observed(self, self.shared().update(|state| state.endpoint.connect(uri)));
         reference.ready().await?;
         let actual = reference.inspect(|handle| handle.interface().unwrap_or_default().to_owned());
         InterfaceSummary(R::__SUMMARY.into()).check_compatibility(&InterfaceSummary(actual.into()))?;
@@ -100,7 +100,7 @@ impl Node {
     ///
     /// The reference can be called at once. If the host refuses the certificate, [`Remote::ready`] returns the cause.
     pub fn redeem<R: Remote>(&self, certificate: Certificate) -> R {
-        R::from_reference(Reference::new_incoming(
+        R::from_reference(Reference::new_observed(
             self,
             self.shared().update(|state| state.endpoint.redeem(certificate)),
         ))

@@ -46,6 +46,7 @@ impl HostedObject {
         }
         let info = CallInfo::new(self.summary.name(), &method, caller, call.metadata);
         let mut observation = Observation::for_handler(node, info, self.summary.has_method(&method));
+        call.arguments.observe_attachments(observation.trace());
         let call = observation.start_handler().map(|metadata| IncomingCall { metadata, ..call });
         let handler = call
             .and_then(|call| self.dispatch_call(call))

@@ -86,10 +86,10 @@ impl Reference {
         Self { handle: Arc::new(Handle { node: node.clone(), id, capacity_queue: OnceLock::new() }), options: None }
     }
 
-    /// Like [`Self::new`], for a reference whose handoff or lookup has just begun.
-    pub(crate) fn new_incoming(node: &Node, id: ReferenceId) -> Self {
+    /// Like [`Self::new`], for a lookup or a redemption that the application has begun.
+    pub(crate) fn new_observed(node: &Node, id: ReferenceId) -> Self {
         let reference = Self::new(node, id);
-        observe_handoff(node.shared(), id);
+        observe_handoff(node.shared(), id, None);
         reference
     }
 

@@ -40,7 +40,7 @@ async fn exported_spans_form_one_trace() -> anyhow::Result<()> {
         ("Worker/fail", SpanKind::Client),
         ("Worker/fail", SpanKind::Server),
     ] {
-        let span = spans.iter().find(|span| span.parent_span_id == parent_id).unwrap();
+        let span = spans.iter().find(|span| span.parent_span_id == parent_id && span.name != "handoff").unwrap();
         assert_eq!((&*span.name, &span.span_kind), (name, &kind));
         assert_eq!(span.span_context.trace_id(), 0x4bf92f3577b34da6a3ce929d0e0e4736.into());
         assert_eq!(span.span_context.trace_state().header(), "vendor=1");

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::fmt::Debug;
 use std::sync::Mutex;
 
-use tercet::Node;
+use tercet::{ByteStream, Node};
 use tracing::Subscriber;
 use tracing::field::Field;
 use tracing::span::{Attributes, Id, Record};
@@ -31,7 +31,8 @@ impl<S: Subscriber> Layer<S> for SpanRecorder {
 
 #[tercet::interface]
 trait Worker {
-    async fn assign(&self, shard: WorkerRef) {
+    async fn assign(&self, shard: WorkerRef, input: ByteStream) {
+        tokio::io::copy(&mut { input }, &mut tokio::io::sink()).await.unwrap();
         shard.fail().await.unwrap_err();
     }
 
@@ -49,9 +50,10 @@ async fn spans_form_one_trace_across_a_handoff() -> anyhow::Result<()> {
     let shard: WorkerRef = giver.connect(&host.publish("shard", &WorkerRef::new(&host, ()))?).await?;
     let worker: WorkerRef = giver.connect(&recipient.publish("worker", &WorkerRef::new(&recipient, ()))?).await?;
     tracing::subscriber::set_global_default(tracing_subscriber::registry().with(SpanRecorder))?;
-    worker.assign(shard).await?;
+    worker.assign(shard, vec![0; 8].into()).await?;
 
     let spans: Vec<Fields> = SPANS.lock().unwrap().iter().map(|(_, fields)| fields.clone()).collect();
+    let (spans, attachments): (Vec<_>, Vec<_>) = spans.into_iter().partition(|span| span.contains_key("method"));
     let names: Vec<_> =
         spans.iter().map(|span| format!("{} {}", span["name"], span["method"].trim_matches('"'))).collect();
     assert_eq!(names, ["call assign", "handler assign", "call fail", "handler fail"]);
@@ -62,5 +64,20 @@ async fn spans_form_one_trace_across_a_handoff() -> anyhow::Result<()> {
     }
     assert!(spans[2]["error"].contains("requested panic"));
     assert_eq!(spans[3]["caller"], recipient.id().to_string());
+
+    assert!(spans[0].contains_key("handler_us") && spans[2].contains_key("handshake_us"), "{spans:?}");
+    let expected = [
+        ("stream", &spans[0], "network_us"),
+        ("handoff", &spans[1], "handshake_us"),
+        ("stream", &spans[1], "reader_us"),
+    ];
+    assert_eq!(attachments.len(), expected.len());
+    for (span, (name, parent, phase)) in attachments.iter().zip(expected) {
+        assert_eq!(
+            (&*span["name"], &span["trace_id"], &span["parent_span_id"]),
+            (name, &parent["trace_id"], &parent["span_id"])
+        );
+        assert!(span.contains_key(phase), "{span:?}");
+    }
     Ok(())
 }

@@ -28,7 +28,7 @@ thread_local! {
 type Slot<T> = ManuallyDrop<RefCell<Option<T>>>;
 
 pub(crate) struct IncomingTables {
-    references: Vec<Reference>,
+    pub(super) references: Vec<Reference>,
     /// Kept open until decoding ends, since an `untagged` enum can decode a stream, drop it and decode it again.
     pub(super) streams: Vec<ByteStream>,
 }
@@ -36,7 +36,7 @@ pub(crate) struct IncomingTables {
 impl IncomingTables {
     pub(super) fn new(node: &Node, references: &[ReferenceId], streams: &[StreamId]) -> Box<Self> {
         Box::new(Self {
-            references: references.iter().map(|&id| Reference::new_incoming(node, id)).collect(),
+            references: references.iter().map(|&id| Reference::new(node, id)).collect(),
             streams: streams.iter().map(|&id| ByteStream::new_incoming(node, id)).collect(),
         })
     }

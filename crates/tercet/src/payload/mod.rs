@@ -22,7 +22,7 @@ pub(crate) use self::encode::Encoder;
 use crate::context::CallLifetime;
 use crate::shared::Shared;
 use crate::stream::{Source, spawn_sender};
-use crate::telemetry::{observe_stream, track_stream};
+use crate::telemetry::{Trace, observe_handoff, observe_stream, track_stream};
 use crate::{Node, NodeId, Reference, StreamTracker};
 
 /// The start of every `Result::Err`: a map of one entry, and its key.
@@ -45,6 +45,11 @@ impl Encoded {
 
     pub(crate) fn is_err(&self) -> bool {
         self.payload.starts_with(ERR_PREFIX)
+    }
+
+    /// Makes `parent` the parent of the spans of the value's streams.
+    pub(crate) fn set_trace(&mut self, parent: Option<&Trace>) {
+        self.attachments.iter_mut().for_each(|attachments| attachments.trace = parent.cloned());
     }
 
     /// Fails unless `node` holds every reference and each has a valid grant. Lends them to the partition of `node`.
@@ -88,6 +93,8 @@ pub(crate) struct Attachments {
     stream_ids: Vec<StreamId>,
     /// By index in `sources`.
     trackers: Vec<(usize, StreamTracker)>,
+    /// The parent of the streams' spans.
+    trace: Option<Trace>,
     /// Whether the value is a result whose first reference receives pipelined calls. They must not reach, for example,
     /// a reference inside an `Err`.
     pub is_pipeline_target: bool,
@@ -97,7 +104,8 @@ impl Attachments {
     pub(crate) fn start_streams(self, shared: &Arc<Shared>) {
         self.trackers.into_iter().for_each(|(index, tracker)| track_stream(shared, self.stream_ids[index], tracker));
         for (id, source) in self.stream_ids.into_iter().zip(self.sources) {
-            observe_stream(shared, id, "outgoing");
+            // A subscriber is user code.
+            _ = catch_unwind(AssertUnwindSafe(|| observe_stream(shared, id, "outgoing", self.trace.as_ref())));
             // The destructor of a chunk is user code. Its panic aborts the stream.
             _ = catch_unwind(AssertUnwindSafe(|| spawn_sender(shared, id, source)));
         }
@@ -124,6 +132,16 @@ impl Received {
     pub(crate) fn new(node: &Node, IncomingMessage { payload, references, streams }: IncomingMessage) -> Self {
         let has_tables = !references.is_empty() || !streams.is_empty();
         Self { payload, tables: has_tables.then(|| IncomingTables::new(node, &references, &streams)) }
+    }
+
+    /// Gives the message's handoffs and streams spans below `parent`, and histograms.
+    pub(crate) fn observe_attachments(&self, parent: Option<&Trace>) {
+        let Some(tables) = &self.tables else { return };
+        tables
+            .references
+            .iter()
+            .for_each(|reference| observe_handoff(reference.node().shared(), reference.id(), parent));
+        tables.streams.iter().for_each(|stream| stream.observe_incoming(parent));
     }
 
     /// Makes the streams of a nested call's result fail once `parent` is cancelled.

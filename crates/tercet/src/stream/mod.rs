@@ -44,7 +44,7 @@ pub(crate) use self::sender::spawn_sender;
 pub(crate) use self::source::Source;
 pub use self::writer::ByteWriter;
 use crate::context::{CallLifetime, ParentWatch};
-use crate::telemetry::{observe_stream, track_stream};
+use crate::telemetry::{Trace, observe_stream, track_stream};
 use crate::{Node, StreamError, StreamTracker};
 
 /// How often a reader that is slow to use a chunk reports its progress.
@@ -286,6 +286,13 @@ impl ByteStream {
         self.0.tracker.get_or_init(create_tracker).clone()
     }
 
+    /// Gives a received stream a span below `parent`, and histograms.
+    pub(crate) fn observe_incoming(&self, parent: Option<&Trace>) {
+        if let Origin::Remote(receiver) = &*self.0.origin.lock() {
+            observe_stream(receiver.node.shared(), receiver.id, "incoming", parent);
+        }
+    }
+
     pub(crate) fn find_tracker(&self) -> Option<StreamTracker> {
         self.0.tracker.get().cloned()
     }
@@ -299,7 +306,6 @@ impl ByteStream {
 
     /// Takes ownership of the incoming stream `id`.
     pub(crate) fn new_incoming(node: &Node, id: StreamId) -> Self {
-        observe_stream(node.shared(), id, "incoming");
         Self::new(Origin::Remote(Arc::new(Receiver {
             node: node.clone(),
             id,

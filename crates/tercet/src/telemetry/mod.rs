@@ -21,6 +21,7 @@ use self::peer_metrics::PeerMetrics;
 pub(crate) use self::recording::spawn_metrics_task;
 use self::timings::PhaseMetrics;
 pub(crate) use self::timings::{EndedOperation, TimingObservers, observe_handoff, observe_stream, track_stream};
+pub(crate) use self::trace::Trace;
 pub use self::trace::{ParseTraceContextError, TraceContext};
 pub use self::tracker::StreamTracker;
 use crate::Interceptor;

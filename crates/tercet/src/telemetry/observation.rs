@@ -85,6 +85,10 @@ impl Observation {
         self.call.metadata().encode().map_err(RejectReason::InvalidArguments)
     }
 
+    pub(crate) fn trace(&self) -> Option<&Trace> {
+        self.trace.as_ref()
+    }
+
     pub(crate) fn record_timings(&self, timings: &Timings) {
         self.telemetry().record_timings(Operation::Call, &self.span, timings);
     }
@@ -108,7 +112,11 @@ impl Observation {
 
     pub(crate) async fn run_handler(self: Box<Self>, handler: HandlerFuture) -> HandlerResult {
         let handler = AssertUnwindSafe(handler).catch_unwind().map(|result| result.map_err(convert_panic).flatten());
-        let handler = handler.inspect(|result| self.finish_handler(result.as_ref()));
+        let handler = handler.map(|mut result| {
+            result.iter_mut().for_each(|encoded| encoded.set_trace(self.trace()));
+            self.finish_handler(result.as_ref());
+            result
+        });
         CURRENT.scope(self.trace.clone(), handler.instrument(self.span.clone())).await
     }
 
@@ -154,7 +162,7 @@ fn name_outcome(may_have_run: Option<bool>, is_err: bool) -> &'static str {
 }
 
 #[inline]
-fn find_current_trace() -> Option<Trace> {
+pub(super) fn find_current_trace() -> Option<Trace> {
     let current = Trace::current();
     // The application's own span is the closer parent, unless `TraceContext::scope` has selected another trace.
     #[cfg(feature = "opentelemetry")]

@@ -8,7 +8,8 @@ use tercet_proto::{ReferenceId, StreamId};
 use tracing::field::Empty;
 use tracing::{Span, debug_span};
 
-use super::{StreamTracker, Telemetry};
+use super::observation::find_current_trace;
+use super::{StreamTracker, Telemetry, Trace};
 use crate::shared::Shared;
 use crate::{Operation, TimingPhase, Timings};
 
@@ -50,15 +51,17 @@ impl EndedOperation {
 
 /// Gives the handoff of the new reference `id` a span and histograms, if the node records either.
 #[inline]
-pub(crate) fn observe_handoff(shared: &Arc<Shared>, id: ReferenceId) {
+pub(crate) fn observe_handoff(shared: &Arc<Shared>, id: ReferenceId, parent: Option<&Trace>) {
     let telemetry = &shared.settings.telemetry;
     if !telemetry.is_recording() {
         return;
     }
     let span = debug_span!(
-        target: "tercet", "handoff", node = telemetry.name,
+        target: "tercet", parent: None, "handoff", node = telemetry.name,
+        trace_id = Empty, span_id = Empty, parent_span_id = Empty,
         handshake_us = Empty, fence_us = Empty, network_us = Empty, unknown_us = Empty,
     );
+    join_trace(&span, parent);
     let mut state = shared.lock();
     match state.endpoint.reference(id).watch_timings() {
         Some(timings) => {
@@ -71,19 +74,28 @@ pub(crate) fn observe_handoff(shared: &Arc<Shared>, id: ReferenceId) {
 
 /// Gives the new stream `id` a span and histograms, if the node records either. `direction` is a field of the span.
 #[inline]
-pub(crate) fn observe_stream(shared: &Arc<Shared>, id: StreamId, direction: &'static str) {
+pub(crate) fn observe_stream(shared: &Arc<Shared>, id: StreamId, direction: &'static str, parent: Option<&Trace>) {
     let telemetry = &shared.settings.telemetry;
     if !telemetry.is_recording() {
         return;
     }
     let span = debug_span!(
-        target: "tercet", "stream", node = telemetry.name, direction,
+        target: "tercet", parent: None, "stream", node = telemetry.name, direction,
+        trace_id = Empty, span_id = Empty, parent_span_id = Empty,
         admission_us = Empty, network_us = Empty, source_us = Empty, reader_us = Empty, unknown_us = Empty,
     );
+    join_trace(&span, parent);
     shared.update(|state| {
         state.timing_observers.streams.insert(id, span);
         state.endpoint.stream(id).watch_timings();
     });
+}
+
+/// Links `span` by its trace alone. As a child in `tracing` it would keep the span of its call open.
+fn join_trace(span: &Span, parent: Option<&Trace>) {
+    if !span.is_disabled() {
+        Trace::assign(span, parent.cloned().or_else(find_current_trace));
+    }
 }
 
 /// Lets `tracker` read the timings of the open handle `id`, also after it is closed.

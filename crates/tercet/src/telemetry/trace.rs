@@ -118,7 +118,7 @@ impl FromStr for TraceContext {
 
 /// A context with its `tracestate`.
 #[derive(Clone)]
-pub(super) struct Trace {
+pub(crate) struct Trace {
     pub context: TraceContext,
     pub state: Option<Arc<str>>,
 }

@@ -94,11 +94,19 @@ fn list_import_frames() -> Vec<ImportFrame<'static>> {
     let interface = "Shard".to_owned();
     let reason = RejectReason::Expired { timeout: TIMEOUT, blocked_by: Some("read".into()) };
     vec![
-        ImportFrame::Confirm { reference: REFERENCE, object_number: 2, is_open: true, interface, has_imports: false },
+        ImportFrame::Confirm {
+            reference: REFERENCE,
+            object_number: 2,
+            is_open: true,
+            interface,
+            has_imports: false,
+            wait: None,
+        },
         ImportFrame::Break { reference: REFERENCE, error: LIMIT.into(), first_unstarted: Some(Position(1)) },
         ImportFrame::RequestAccept(REFERENCE),
-        ImportFrame::Reply { call: CALL, resolves_promise: true, message },
+        ImportFrame::Reply { call: CALL, resolves_promise: true, message, report: None },
         ImportFrame::Failure {
+            report: None,
             call: CALL,
             error: CallError::OutcomeUnknown(UnknownReason::HandlerPanicked("cause".into())),
         },
