@@ -61,7 +61,7 @@ fn skip_no_call_before_its_deadline_at_a_paused_host() {
 #[test]
 #[should_panic(expected = "HandoffTimeout")]
 fn mask_blocked_datagrams_at_a_node_with_fewer_connections_than_sessions() {
-    tercet_sim::run_seed(10_061_814).unwrap();
+    tercet_sim::run_seed(11_143_961).unwrap();
 }
 
 /// A known issue (`journal/bugs/payload-memory/queued-result-of-dead-host.md`).
