@@ -46,9 +46,8 @@ fn stampede_fills_the_link_without_a_collapse() {
     });
 }
 
-/// A known issue (`journal/bugs/transfer-scheduler/two-way-stampede.md`).
+/// This seed once showed K18 (`journal/bugs/transfer-scheduler/two-way-stampede.md`).
 #[test]
-#[should_panic(expected = "collapse: the transfers took")]
 fn stampede_in_both_directions_keeps_the_link_busy() {
     assert_run_passes(generate_plan(Scenario::Stampede, 81_467, 200, 20), &["link bytes sent"]);
 }

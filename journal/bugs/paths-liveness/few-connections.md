@@ -11,7 +11,7 @@ pipelined reference that depends on that call, and its handoff ends after 10 s. 
 **Fix.** None. The default limit is 16,384, and a change to the eviction of connections could no longer be tested on
 real processes.
 
-**Tests.** `mask_blocked_datagrams_at_a_node_with_fewer_connections_than_sessions` is expected to fail.
+**Tests.** `mask_blocked_datagrams_at_a_node_with_fewer_connections_than_sessions` is expected to fail. It runs seed 11143961, since the reports of timings changed the packets of the first.
 
 Seeds 11143961 and 11224203 fail with the same error, also with blocked datagrams and a node of one or two connections. They were not
 traced further.

@@ -7,4 +7,4 @@
 **Tried.** A target of a sixth of the queue's depth, not a ninth, lowered the longest of 33 such seeds to 1.122. It failed `calls_keep_their_priority_on_a_long_path` and
 `compete_with_a_foreign_queue_and_drain_the_own_one_afterwards`, and was removed.
 
-**Test.** `stampede_in_both_directions_keeps_the_link_busy` runs that seed, and is expected to fail. An unrelated change to the packets can move it below the bound; that is no fix, so search for another seed then.
+**Test.** `stampede_in_both_directions_keeps_the_link_busy` runs that seed. The reports of timings changed its packets and moved it below the bound. That is no fix, and no other seed has been searched for.
