@@ -121,8 +121,8 @@ impl Cluster {
             // No figure may depend on the difference of two clocks.
             let origin = Instant::now() - index as u32 * 10 * DELAY;
             let process = Arc::new(Process::new(name, plan.nodes[index], network.clone(), origin));
-            let mut config = Config::default();
-            config.masked_features = if is_host_old && index == HOST { Features::all() } else { Features::empty() };
+            let masked_features = if is_host_old && index == HOST { Features::all() } else { Features::empty() };
+            let config = Config { masked_features, ..Config::default() };
             let builder = Node::builder().platform(process).key(NodeKey::from_bytes([index as u8; 32])).config(config);
             nodes.push(builder.listen(to_address(index)).start().await.unwrap());
             sleep(10 * DELAY).await;
