@@ -182,7 +182,12 @@ fn machine_of_a_fleet_fails_if_one_of_its_nodes_exits() {
 
 #[test]
 fn baselines_carry_the_schedule() {
-    for baseline in [&["--plain-sockets"][..], &["--grpc"], &["--grpc", "--grpc-pool=1"], &["--harness-only"]] {
+    for baseline in [
+        &["--plain-sockets"][..],
+        &["--grpc"],
+        &["--grpc", "--grpc-pool=1", "--set=jobs.known_pair_share=1"],
+        &["--harness-only"],
+    ] {
         let directory = tempfile::tempdir().unwrap();
         let options = ["--set=scale.one_machine.artifacts_per_s=10", "--set=artifacts.bytes={ fixed = 300000 }"];
         assert_exit(create_run_command(directory.path()).args(baseline).args(options).spawn().unwrap(), 0, "");

@@ -57,6 +57,24 @@ impl Run {
 }
 
 #[test]
+fn recipients_fetch_blobs_beside_corrupt_peers() {
+    let stampede = "{ shard = 'fresh:hot', recipients = 6, window_ms = 1000, givers = 1, objects = 1, giver_calls = 1, \
+        hold_s = 1, read_mode = 'blob', blob = 'compiler', read_bytes = { fixed = 3000001 }, at_s = ";
+    let run = Run::execute(&[
+        &format!("stampede=[{stampede}0 }}, {stampede}2 }}]"),
+        "recipients=[{ behavior = 'corrupt_ranges', share = 0.3 }]",
+    ]);
+    assert_eq!(run.get_metric("stampede_success"), 1.0);
+}
+
+#[test]
+fn jobs_succeed_between_known_pairs_and_with_declared_lengths() {
+    let run =
+        Run::execute(&["jobs.known_pair_share=1", "node.session_linger=200ms", "artifacts.known_length_share=0.5"]);
+    assert!(run.list_events("give").count() > 0);
+}
+
+#[test]
 fn misbehaving_workers_gain_no_reference_and_pin_no_object() {
     let behaviors = "slow_reader stop_reading delayed_redeem never_redeem crash pause replay wrong_recipient mutate \
                      half_open gift_flood ignore_replies";

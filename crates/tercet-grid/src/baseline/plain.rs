@@ -3,22 +3,24 @@
 use std::{
     collections::{HashMap, VecDeque},
     net::SocketAddr,
+    pin::pin,
     sync::atomic::{AtomicU64, Ordering},
     time::Duration,
 };
 
-use anyhow::{Result, bail, ensure};
-use futures_util::{FutureExt, future::Shared};
+use anyhow::{Context, Result, ensure};
+use futures_util::{FutureExt, StreamExt, future::Shared};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
     net::{TcpStream, UdpSocket},
     sync::oneshot,
-    time::timeout,
+    time::{Instant, timeout_at},
 };
 
 use super::{
+    bulk::{stream_chunks, yield_to_calls},
     message::{Answer, Call, ObjectCall, check_artifact},
     server::{JobFuture, Server},
     tcp,
@@ -35,9 +37,11 @@ use crate::{
 
 /// About ten packets, which is Tercet's initial congestion window.
 const MAX_DATAGRAM_PAYLOAD: u64 = 14_000;
+/// Fits an MTU of 1,500 with all headers.
+const MAX_UNFRAGMENTED_PAYLOAD: u64 = 1300;
 const GIFT_BYTES: u64 = 24;
 const FIRST_RETRANSMISSION_DELAY: Duration = Duration::from_millis(100);
-const MAX_TRANSMISSIONS: u32 = 7;
+const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_millis(1600);
 const MAX_IDLE_CONNECTIONS: usize = 64;
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 
@@ -45,8 +49,8 @@ type Connection = BufReader<TcpStream>;
 
 /// Each variant starts with the ID of the call.
 #[derive(Serialize, Deserialize)]
-enum Datagram {
-    Call(u64, Call),
+enum Datagram<C> {
+    Call(u64, C),
     Answer(u64, Answer),
 }
 
@@ -74,7 +78,7 @@ impl Transport for PlainSockets {
         for _ in 0..tokio::runtime::Handle::current().metrics().num_workers() {
             tokio::spawn(self.serve_datagrams(server));
         }
-        tcp::serve_connections(self.driver, |stream| serve_connection(server, BufReader::new(stream)))
+        tcp::serve_connections(self.driver, |stream| self.serve_connection(server, BufReader::new(stream)))
     }
 
     async fn call(&'static self, peer: NodeIndex, call: Call) -> Result<Answer> {
@@ -86,31 +90,63 @@ impl Transport for PlainSockets {
             Call::Assign(_, gifts) => (GIFT_BYTES * gifts.len() as u64, Duration::ZERO),
             _ => (0, Duration::ZERO),
         };
-        if payload_bytes > MAX_DATAGRAM_PAYLOAD {
-            return Box::pin(self.call_over_tcp(peer, call)).await;
-        }
-        let (id, (sender, mut receiver)) = (self.call_count.fetch_add(1, Ordering::Relaxed), oneshot::channel());
-        let datagram = postcard::to_vec(&Datagram::Call(id, call))?;
-        self.pending_calls.lock().insert(id, sender);
-        for attempt in 0..MAX_TRANSMISSIONS {
-            // A failed send is a lost datagram.
-            _ = self.socket.send_to(&datagram, self.driver.get_address(peer)).await;
-            if let Ok(answer) = timeout(service_time + FIRST_RETRANSMISSION_DELAY * (1 << attempt), &mut receiver).await
-            {
-                return Ok(answer?);
+        let deadline = Instant::now() + self.driver.call_timeout();
+        if payload_bytes <= MAX_DATAGRAM_PAYLOAD {
+            let may_fragment = payload_bytes > MAX_UNFRAGMENTED_PAYLOAD;
+            if let Some(answer) = self.call_over_udp(peer, &call, service_time, may_fragment, deadline).await? {
+                return Ok(answer);
             }
         }
-        self.pending_calls.lock().remove(&id);
-        bail!("no answer to {MAX_TRANSMISSIONS} transmissions")
+        let has_artifact = call.list_artifacts().iter().any(Option::is_some);
+        let exchange = Box::pin(self.call_over_tcp(peer, call));
+        if has_artifact {
+            exchange.await
+        } else {
+            timeout_at(deadline, exchange).await.context("no answer over TCP")?
+        }
     }
 }
 
 impl PlainSockets {
-    async fn serve_datagrams(&'static self, server: &'static Server) -> Result<()> {
+    /// Returns `None` if the call is to be repeated over TCP, because it `may_fragment` and its first copy is unanswered.
+    ///
+    /// Incomplete datagrams occupy a kernel's reassembly memory for 30 s. While that is full, the kernel drops the
+    /// fragments of every sender, so a retransmission would be lost as well.
+    async fn call_over_udp(
+        &self,
+        peer: NodeIndex,
+        call: &Call,
+        service_time: Duration,
+        may_fragment: bool,
+        deadline: Instant,
+    ) -> Result<Option<Answer>> {
+        let (id, (sender, mut receiver)) = (self.call_count.fetch_add(1, Ordering::Relaxed), oneshot::channel());
+        let datagram = postcard::to_vec(&Datagram::Call(id, call))?;
+        self.pending_calls.lock().insert(id, sender);
+        let mut delay = FIRST_RETRANSMISSION_DELAY;
+        let result = loop {
+            // A failed send is a lost datagram, unless it is the last.
+            let sent = self.socket.send_to(&datagram, self.driver.get_address(peer)).await;
+            match timeout_at(deadline.min(Instant::now() + service_time + delay), &mut receiver).await {
+                Ok(answer) => return Ok(Some(answer?)),
+                Err(_) if may_fragment => break Ok(None),
+                Err(error) if Instant::now() >= deadline => {
+                    break sent.context("cannot send a datagram").and(Err(error).context("no answer over UDP"));
+                }
+                Err(_) => delay = MAX_RETRANSMISSION_DELAY.min(2 * delay),
+            }
+        };
+        self.pending_calls.lock().remove(&id);
+        result
+    }
+
+    async fn serve_datagrams(&'static self, server: &'static Server) {
         let mut buffer = vec![0; usize::from(u16::MAX)];
         loop {
-            let (length, source) = self.socket.recv_from(&mut buffer).await?;
-            match postcard::from_bytes(&buffer[..length]) {
+            let received = self.socket.recv_from(&mut buffer).await;
+            let log_error = |error: &_| self.driver.log(format_args!("cannot receive a datagram: {error}"));
+            let Ok((length, source)) = received.inspect_err(log_error) else { continue };
+            match postcard::from_bytes::<Datagram<Call>>(&buffer[..length]) {
                 Ok(Datagram::Call(id, call)) => {
                     // A call that does not wait needs no task.
                     let mut answer = Box::pin(self.answer_datagram(server, source, id, call));
@@ -126,16 +162,25 @@ impl PlainSockets {
         }
     }
 
+    async fn handle_call(&self, server: &Server, call: Call) -> Result<Answer> {
+        let Call::Assign(job, gifts) = call else { return server.handle_call(None, call).await };
+        let job = self.jobs.lock().entry(job.id).or_insert_with(|| (server.accept_job)(job, gifts).shared()).clone();
+        Ok(Answer::Assigned(job.await))
+    }
+
+    async fn serve_connection(&self, server: &Server, mut connection: Connection) -> Result<()> {
+        loop {
+            let call: Call = read_message(&mut connection).await?;
+            let [upload, download] = call.list_artifacts();
+            let answer = self.handle_call(server, call).await?;
+            read_artifact(&mut connection, upload).await?;
+            write_message(&mut connection, &answer, download).await?;
+        }
+    }
+
     async fn answer_datagram(&self, server: &Server, source: SocketAddr, id: u64, call: Call) -> Result<()> {
-        let answer = match call {
-            Call::Assign(job, gifts) => {
-                let job =
-                    self.jobs.lock().entry(job.id).or_insert_with(|| (server.accept_job)(job, gifts).shared()).clone();
-                Answer::Assigned(job.await)
-            }
-            call => server.handle_call(None, call).await?,
-        };
-        self.socket.send_to(&postcard::to_vec(&Datagram::Answer(id, answer))?, source).await?;
+        let answer = self.handle_call(server, call).await?;
+        self.socket.send_to(&postcard::to_vec(&Datagram::<Call>::Answer(id, answer))?, source).await?;
         Ok(())
     }
 
@@ -161,16 +206,6 @@ impl PlainSockets {
     }
 }
 
-async fn serve_connection(server: &Server, mut connection: Connection) -> Result<()> {
-    loop {
-        let call: Call = read_message(&mut connection).await?;
-        let [upload, download] = call.list_artifacts();
-        let answer = server.handle_call(None, call).await?;
-        read_artifact(&mut connection, upload).await?;
-        write_message(&mut connection, &answer, download).await?;
-    }
-}
-
 /// Writes a length, `message` and `artifact`.
 async fn write_message(
     connection: &mut Connection,
@@ -179,8 +214,10 @@ async fn write_message(
 ) -> Result<()> {
     let bytes = postcard::to_vec(message)?;
     connection.write_all_buf(&mut bytes::Buf::chain(&(bytes.len() as u32).to_be_bytes()[..], &bytes[..])).await?;
-    if let Some(mut stream) = artifact.map(Artifact::create_stream) {
-        tokio::io::copy_buf(&mut stream, connection).await?;
+    let Some(artifact) = artifact else { return Ok(()) };
+    let mut chunks = pin!(stream_chunks(artifact));
+    while let Some(chunk) = chunks.next().await {
+        connection.write_all(&chunk).await?;
     }
     Ok(())
 }
@@ -200,6 +237,7 @@ async fn read_artifact(connection: &mut Connection, artifact: Option<Artifact>) 
         ensure!(reader.read_buf(&mut buffer).await? > 0, "the connection closed inside an artifact");
         verifier.add_chunk(&buffer);
         buffer.clear();
+        yield_to_calls(artifact).await;
     }
     check_artifact(verifier.finish())
 }

@@ -10,6 +10,7 @@ use super::{
     token::Token,
     transport::Transport,
 };
+use crate::measure::Class;
 use crate::{
     harness::{
         driver::Driver,
@@ -75,7 +76,11 @@ impl<T: Transport> ObjectReference for TokenReference<T> {
         self.call(Method::Query, shape)
     }
 
-    fn transfer_artifact(&self, Transfer { is_upload, byte_count }: Transfer) -> impl Future<Output = bool> + use<T> {
+    fn transfer_artifact(
+        &self,
+        Transfer { is_upload, byte_count }: Transfer,
+        _: Class,
+    ) -> impl Future<Output = bool> + use<T> {
         self.call(if is_upload { Method::Put } else { Method::Get }, CallShape { byte_count, ..CallShape::default() })
     }
 }

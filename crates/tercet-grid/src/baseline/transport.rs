@@ -19,6 +19,9 @@ pub trait Transport: Sized + Send + Sync + 'static {
     /// Listens, and passes calls to `server` in the background.
     fn serve(&'static self, server: &'static Server) -> Result<()>;
 
+    /// Closes the pooled connection to `peer` once its calls have ended.
+    fn close_connection(&self, _peer: NodeIndex) {}
+
     /// Makes `call`, and transfers and verifies its artifact.
     fn call(&'static self, peer: NodeIndex, call: Call) -> impl Future<Output = Result<Answer>> + Send;
 }

@@ -24,8 +24,9 @@ pub(super) fn enable_diversion() -> Result<()> {
     let settings = device_settings
         .into_iter()
         .flat_map(|(name, value)| ["all", "default"].map(|scope| (format!("conf/{scope}/{name}"), value)));
-    // The kernel does not forward a packet for which it has already found a socket.
-    for (name, value) in settings.chain([("ip_early_demux".to_owned(), "0")]) {
+    // The kernel does not forward a packet for which it has already found a socket. All nodes share one machine's memory
+    // for the reassembly of fragments, so incomplete datagrams leave it after 1 s instead of 30 s.
+    for (name, value) in settings.chain([("ip_early_demux".to_owned(), "0"), ("ipfrag_time".to_owned(), "1")]) {
         let path = format!("/proc/sys/net/ipv4/{name}");
         fs::write(&path, value).with_context(|| format!("cannot write {path}"))?;
     }

@@ -6,6 +6,7 @@ pub mod artifact;
 pub mod driver;
 pub mod history;
 pub mod job;
+mod known_pairs;
 pub mod message;
 pub mod object;
 pub mod runtime;

@@ -10,6 +10,7 @@ use rand::Rng;
 use super::{
     driver::Driver,
     history::ReferenceHistory,
+    known_pairs::meet_known_shards,
     runtime::start_runtime,
     schedule::{CallShape, RESIDENT_CALL_INTERVAL, Transfer},
 };
@@ -30,6 +31,12 @@ pub trait System: Sized + Sync + 'static {
     /// Starts to answer calls, as a shard and as a worker.
     async fn listen(driver: &'static Driver) -> Result<Self>;
 
+    /// Makes a call to `node` that is not part of the history.
+    async fn ping_node(&'static self, node: NodeIndex) -> Result<()>;
+
+    /// Closes the idle sessions with `nodes`, unless the system does so by itself. Returns how many are still open.
+    fn close_sessions(&self, nodes: &[NodeIndex]) -> usize;
+
     /// Connects to every node in this scheduler's schedule, and spawns the task that sends its assignments.
     async fn start_scheduler(&'static self) -> Result<()>;
 
@@ -43,6 +50,9 @@ pub trait System: Sized + Sync + 'static {
         shard: NodeIndex,
         phase: Duration,
     ) -> impl Future<Output = ()> + Send;
+
+    /// Records the counters that are otherwise recorded periodically, before the measurements end.
+    fn record_totals(&self) {}
 
     fn read_gauges() -> Gauges;
 
@@ -58,8 +68,12 @@ pub trait ObjectReference: Send + Sync + 'static {
     /// Makes a small call.
     fn query(&self, shape: CallShape) -> impl Future<Output = bool> + Send + 'static + use<Self>;
 
-    /// Uploads or downloads an artifact, and verifies it.
-    fn transfer_artifact(&self, transfer: Transfer) -> impl Future<Output = bool> + Send + 'static + use<Self>;
+    /// Uploads or downloads an artifact for work of `class`, and verifies it.
+    fn transfer_artifact(
+        &self,
+        transfer: Transfer,
+        class: Class,
+    ) -> impl Future<Output = bool> + Send + 'static + use<Self>;
 
     /// Returns whether a reissued job takes over the work on this reference. Only Tercet reissues jobs.
     fn is_superseded(&self, _has_job_failed: bool) -> bool {
@@ -87,12 +101,14 @@ pub fn run_node<S: System>(process: NodeProcess) -> Result<()> {
         if driver.role() == Role::Scheduler {
             system.start_scheduler().await?;
         }
+        meet_known_shards(driver, system).await?;
         start_residents(driver, system);
         system.start_probes();
         driver.start_clock().await?;
         let reason = driver.drain().await;
         // In a rolling restart the records stay open, so whatever the shutdown cuts off is scored as after a kill.
         if reason == StopReason::EndOfRun {
+            system.record_totals();
             driver.end_records();
         }
         system.stop(reason).await;

@@ -113,7 +113,8 @@ impl<R: ObjectReference> ScoredReference<R> {
         let meter = self.group.driver.meter();
         let token = meter.start_artifact(self.token, scheduled, transfer.byte_count);
         let lateness = meter.now().saturating_sub(scheduled);
-        let (recorder, operation) = PhaseRecorder::record_operation(|| self.recorded.transfer_artifact(transfer));
+        let (recorder, operation) =
+            PhaseRecorder::record_operation(|| self.recorded.transfer_artifact(transfer, self.group.class));
         self.group.spawn(operation.inspect(move |&is_success| {
             let mut recording = recorder.take_recording();
             recording.phases.add_duration(Phase::Lateness, lateness);

@@ -167,7 +167,6 @@ impl Meter {
 
     /// Adds to the bytes of the blob of `Plan::stampedes[stampede]` that this node has sent, and that it has received
     /// from outside its rack.
-    #[allow(dead_code, reason = "the nodes have no blob mode yet")]
     pub fn record_blob_bytes(&self, stampede: u32, sent_bytes: u64, foreign_rack_bytes: u64) {
         self.append_record(&Record::BlobBytes { stampede, sent_bytes, foreign_rack_bytes });
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use tercet::{ByteStream, Certificate};
+use tercet_blob::BlobRef;
 use tercet_check::{GiftId, NodeName, ObjectId};
 
 use crate::{
@@ -51,13 +52,20 @@ pub trait Object {
     #[concurrent]
     async fn query(&self, request: Request) -> Reply;
 
-    /// Returns an artifact of `request.byte_count` bytes.
+    /// Returns the blob of the stampede with the index `blob_stampede`, or else an artifact of `request.byte_count` bytes.
     #[concurrent]
-    async fn get(&self, request: Request) -> (Reply, ByteStream);
+    async fn get(&self, request: Request, blob_stampede: Option<u32>) -> (Reply, Download);
 
     /// Reads an artifact of `request.byte_count` bytes.
     #[concurrent]
     async fn put(&self, request: Request, artifact: ByteStream) -> (Reply, TransferOutcome);
+}
+
+/// The content that [`Object::get`] returns.
+#[derive(Serialize, Deserialize)]
+pub enum Download {
+    Stream(ByteStream),
+    Blob(BlobRef),
 }
 
 /// One handoff.

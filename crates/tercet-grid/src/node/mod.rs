@@ -8,6 +8,7 @@
 //! a reference that it holds.
 
 mod behavior;
+mod blob;
 mod instance;
 mod interface;
 mod link;
@@ -24,6 +25,7 @@ mod worker;
 use std::time::Duration;
 
 use anyhow::Result;
+use tercet::PeerStatistics;
 
 use self::{instance::get_node, interface::ServiceRef, scheduler::Scheduler};
 use crate::{
@@ -44,9 +46,22 @@ impl System for Tercet {
 
     async fn listen(driver: &'static Driver) -> Result<Self> {
         instance::start_node(&driver.process).await?;
+        blob::start_blobs(driver).await?;
         let service = service::publish_service(driver)?;
         probe::serve_plain_tcp(driver).await?;
         Ok(Self { driver, service })
+    }
+
+    async fn ping_node(&'static self, node: NodeIndex) -> Result<()> {
+        let service: ServiceRef = get_node().connect(&link::create_service_uri(self.driver, node)).await?;
+        service.get_name().await?;
+        Ok(())
+    }
+
+    fn close_sessions(&self, nodes: &[NodeIndex]) -> usize {
+        let is_listed =
+            |peer: &&PeerStatistics| nodes.iter().any(|&node| peer.address == self.driver.get_address(node).into());
+        get_node().peers().iter().filter(is_listed).count()
     }
 
     async fn start_scheduler(&'static self) -> Result<()> {
@@ -60,6 +75,10 @@ impl System for Tercet {
 
     async fn send_resident_calls(&'static self, class: Class, shard: NodeIndex, phase: Duration) {
         probe::send_resident_calls(self.driver, class, shard, phase).await;
+    }
+
+    fn record_totals(&self) {
+        blob::record_blob_bytes();
     }
 
     fn read_gauges() -> Gauges {

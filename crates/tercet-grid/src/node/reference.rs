@@ -10,8 +10,9 @@ use tercet::{Health, ReferenceError, ReferenceState, Remote};
 use tercet_check::{GiftId, NodeName};
 
 use super::{
+    blob::find_blob,
     instance::get_node,
-    interface::{Capability, Gift, ObjectRef},
+    interface::{Capability, Download, Gift, ObjectRef},
     slow_reading::throttle_download,
 };
 use crate::{
@@ -24,7 +25,7 @@ use crate::{
         system::ObjectReference,
         traffic::{self, OperationGroup},
     },
-    measure::{Phase, time_phase},
+    measure::{Class, Phase, time_phase},
     plan::Role,
 };
 
@@ -88,17 +89,24 @@ impl RecordedReference {
         }
     }
 
-    /// Downloads an artifact. The future returns whether it arrived intact.
-    fn download(&self, byte_count: u64) -> impl Future<Output = bool> + use<> {
+    /// Downloads an artifact, or the blob of the stampede that `class` names. The future returns whether it arrived intact.
+    fn download(&self, byte_count: u64, class: Class) -> impl Future<Output = bool> + use<> {
         let (history, (sent, request, timeout)) = (self.history.clone(), self.start_transfer(Method::Get, byte_count));
         let artifact = Artifact::from_request(&request);
-        let call = self.remote.get(request).timeout(timeout);
+        let blob = if let Class::Stampede(index) = class { find_blob(index).map(|blob| (index, blob)) } else { None };
+        let call = self.remote.get(request, blob.map(|(index, _)| index)).timeout(timeout);
         async move {
             let result = call.await;
             let is_correct = history.record_end(sent, result.as_ref().map(|(reply, _)| reply));
-            let Ok((_, stream)) = result else { return false };
-            let stream = throttle_download(history.driver, artifact, stream);
-            is_correct && check_transfer(history.driver, sent, Verifier::new(artifact).read_stream(stream).await)
+            let (true, Ok((_, download))) = (is_correct, result) else { return false };
+            let outcome = match (download, blob) {
+                (Download::Stream(stream), None) => {
+                    Verifier::new(artifact).read_stream(throttle_download(history.driver, artifact, stream)).await
+                }
+                (Download::Blob(reference), Some((_, blob))) => Box::pin(blob.fetch_content(&reference)).await,
+                _ => TransferOutcome::Corrupt,
+            };
+            check_transfer(history.driver, sent, outcome)
         }
     }
 
@@ -122,8 +130,12 @@ impl ObjectReference for RecordedReference {
         async move { history.record_end(sent, time_phase(Phase::Unknown, call).await.as_ref()) }
     }
 
-    fn transfer_artifact(&self, Transfer { is_upload, byte_count }: Transfer) -> impl Future<Output = bool> + use<> {
-        if is_upload { self.upload(byte_count).left_future() } else { self.download(byte_count).right_future() }
+    fn transfer_artifact(
+        &self,
+        Transfer { is_upload, byte_count }: Transfer,
+        class: Class,
+    ) -> impl Future<Output = bool> + use<> {
+        if is_upload { self.upload(byte_count).left_future() } else { self.download(byte_count, class).right_future() }
     }
 
     /// Work on a reference that has broken or had a failure of its own, other than the revocation for the reissue, stays

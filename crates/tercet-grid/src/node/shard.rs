@@ -6,8 +6,9 @@ use parking_lot::Mutex;
 use tercet::ByteStream;
 
 use super::{
+    blob::find_blob,
     instance::get_node,
-    interface::{Object, ObjectRef},
+    interface::{Download, Object, ObjectRef},
 };
 use crate::harness::{
     artifact::{Artifact, Verifier},
@@ -38,9 +39,11 @@ impl Object for HostedObject {
         self.answer_query(request).await
     }
 
-    async fn get(&self, request: Request) -> (Reply, ByteStream) {
-        let reply = self.execute_request(&request, 0);
-        (reply, Artifact::from_request(&request).create_declared_stream(&self.driver.workload().artifacts))
+    async fn get(&self, request: Request, blob_stampede: Option<u32>) -> (Reply, Download) {
+        let create_stream =
+            || Artifact::from_request(&request).create_declared_stream(&self.driver.workload().artifacts);
+        let blob = blob_stampede.and_then(|stampede| find_blob(stampede)?.hosted.clone());
+        (self.execute_request(&request, 0), blob.map_or_else(|| Download::Stream(create_stream()), Download::Blob))
     }
 
     async fn put(&self, request: Request, artifact: ByteStream) -> (Reply, TransferOutcome) {

@@ -187,9 +187,12 @@ impl Plan {
 
     /// Returns the workers to which the base scheduler `scheduler` assigns jobs.
     pub fn get_scheduler_workers(&self, scheduler: NodeIndex) -> Vec<NodeIndex> {
-        let is_served =
-            |worker| (worker + scheduler) % self.scale.schedulers < self.workload.jobs.schedulers_per_worker;
-        self.workers.clone().filter(|&worker| is_served(worker)).collect()
+        self.workers.clone().filter(|&worker| self.is_worker_of(worker, scheduler)).collect()
+    }
+
+    /// Returns whether the base scheduler `scheduler` assigns jobs to the base worker `worker`.
+    pub fn is_worker_of(&self, worker: NodeIndex, scheduler: NodeIndex) -> bool {
+        (worker + scheduler) % self.scale.schedulers < self.workload.jobs.schedulers_per_worker
     }
 
     /// Returns the name of a process in the history. `generation` counts the restarts of `node`.

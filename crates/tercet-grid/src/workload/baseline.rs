@@ -33,9 +33,15 @@ impl Workload {
         let system = baseline.name();
         let has_only_delays = self.faults.iter().all(|fault| matches!(fault.kind, FaultKind::Delay | FaultKind::Lossy));
         ensure!(
-            has_only_delays && self.recipients.is_empty() && self.regift.is_none(),
-            "a run on {system} supports no [regift], no [[recipients]], and no [[fault]] other than \"delay\" and \"lossy\""
+            has_only_delays,
+            "a run on {system} supports no [[fault]] other than \"delay\" and \"lossy\"; use `--set fault=[]`"
         );
+        if self.regift.take().is_some() {
+            eprintln!("warning: on {system}, [regift] is left out");
+        }
+        if !std::mem::take(&mut self.recipients).is_empty() {
+            eprintln!("warning: on {system}, [[recipients]] tables are left out, so every worker behaves");
+        }
         if !self.probes.is_empty() {
             eprintln!("warning: on {system}, the nodes of [[probe]] tables stay idle");
         }

@@ -160,6 +160,9 @@ pub struct Jobs {
     pub fresh_object_share: f64,
     pub unused_ref_share: f64,
     pub idle_job_share: f64,
+    /// The share of worker and shard pairs that have met before the run, and whose sessions have closed.
+    #[serde(default)]
+    pub known_pair_share: f64,
 }
 
 /// Small calls.
@@ -250,6 +253,14 @@ impl Stampede {
     pub fn get_label(&self) -> &str {
         self.shard.strip_prefix(Self::SHARD_PREFIX).unwrap_or_default()
     }
+
+    /// Returns the length of the content that all recipients fetch, if they do.
+    pub fn get_blob_length(&self) -> Option<u64> {
+        match (self.read_mode, &self.read_bytes) {
+            (ReadMode::Blob, &Distribution::Fixed(length)) => Some(length as u64),
+            _ => None,
+        }
+    }
 }
 
 /// Chains of onward gifts.
@@ -326,6 +337,8 @@ pub enum Behavior {
     HalfOpen,
     GiftFlood,
     IgnoreReplies,
+    CorruptRanges,
+    ServeNothing,
 }
 
 /// A measurement on extra worker and shard pairs.

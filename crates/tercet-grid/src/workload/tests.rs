@@ -74,6 +74,20 @@ fn errors_name_the_key_and_value() {
 }
 
 #[test]
+fn blob_needs_its_read_mode_and_one_fixed_length() {
+    let toolchain = include_str!("../../../../workloads/toolchain.toml");
+    for (assignments, expected) in [
+        ("stampede.0.read_bytes={ uniform = [1, 2] }", "needs { fixed = N }"),
+        ("stampede.0.read_bytes.fixed=0", "needs { fixed = N }"),
+        ("stampede.0.read_mode=direct;stampede.0.blob=a", "`blob` has no effect"),
+        ("stampede.0.blob=a;stampede.1.blob=a;stampede.0.scale=fleet;stampede.0.read_bytes.fixed=5", "differ in"),
+    ] {
+        let message = format!("{:#}", Workload::parse(toolchain, &Vec::from_iter(assignments.split(';'))).unwrap_err());
+        assert!(message.contains(expected), "--set {assignments}: {message}");
+    }
+}
+
+#[test]
 fn shares_of_nodes_are_rounded_up() {
     assert_eq!([count_share(0.07, 100), count_share(0.01, 4), count_share(0.0, 4)], [7, 1, 0]);
 }

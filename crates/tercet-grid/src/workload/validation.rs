@@ -65,11 +65,27 @@ impl Workload {
         check_numbers!(stampede, 1.0, MAX_COUNT, [recipients, givers, objects]);
         check_numbers!(stampede, 0.0, MAX_SECONDS, [window_ms, hold_s, giver_calls]);
         check_distributions!(stampede, 0.0, MAX_STREAM_BYTES, [read_bytes, write_bytes]);
-        ensure!(
-            stampede.read_mode == ReadMode::Direct && stampede.blob.is_none(),
-            "`read_mode` = \"blob\" and `blob` are not implemented"
-        );
+        self.validate_blob(stampede)?;
         self.check_start(stampede.at_s)
+    }
+
+    fn validate_blob(&self, stampede: &Stampede) -> Result<()> {
+        let Stampede { read_mode, read_bytes, blob, scale, .. } = stampede;
+        if *read_mode == ReadMode::Direct {
+            ensure!(blob.is_none(), "`blob` has no effect without `read_mode` = \"blob\"");
+            return Ok(());
+        }
+        ensure!(
+            matches!(*read_bytes, Distribution::Fixed(length) if length >= 1.0 && length.fract() == 0.0),
+            "`read_bytes` is {read_bytes:?}; `read_mode` = \"blob\" needs {{ fixed = N }} with a positive integer"
+        );
+        let Some(label) = blob else { return Ok(()) };
+        let mut others = self.stampedes.iter().filter(|other| other.scale.zip(*scale).is_none_or(|(a, b)| a == b));
+        ensure!(
+            others.all(|other| other.blob != *blob || other.read_bytes == *read_bytes),
+            "the stampedes with `blob` = {label:?} differ in `read_bytes`"
+        );
+        Ok(())
     }
 
     fn validate_probe(&self, probe: &Probe) -> Result<()> {
@@ -180,7 +196,7 @@ fn validate_jobs(jobs: &Jobs) -> Result<()> {
     if jobs.hot_set_shift_s != 0.0 {
         check_numbers!(jobs, 0.1, MAX_RATE, [hot_set_shift_s]);
     }
-    check_numbers!(jobs, 0.0, 1.0, [fresh_object_share, unused_ref_share, idle_job_share]);
+    check_numbers!(jobs, 0.0, 1.0, [fresh_object_share, unused_ref_share, idle_job_share, known_pair_share]);
     check_distributions!(jobs, 1.0, MAX_COUNT, [refs]);
     check_distributions!(jobs, 0.0, MAX_SECONDS, [duration_s, giver_calls]);
     Ok(())
@@ -232,7 +248,7 @@ fn validate_recipients(recipients: &Recipients) -> Result<()> {
         StopReading | DelayedRedeem | Crash | Pause => ("delay_s", recipients.delay_s.is_some()),
         SlowReader => ("bytes_per_s", recipients.bytes_per_s.is_some()),
         Replay | Mutate | HalfOpen | GiftFlood | IgnoreReplies => ("rate_per_s", recipients.rate_per_s.is_some()),
-        NeverRedeem | NeverRelease | WrongRecipient => return Ok(()),
+        NeverRedeem | NeverRelease | WrongRecipient | CorruptRanges | ServeNothing => return Ok(()),
     };
     ensure!(is_present, "`behavior` = \"{}\" needs `{key}`", recipients.behavior);
     Ok(())

@@ -10,7 +10,10 @@ use tonic::{
 };
 
 use crate::{
-    baseline::message::check_artifact,
+    baseline::{
+        bulk::{stream_chunks, yield_to_calls},
+        message::check_artifact,
+    },
     harness::artifact::{Artifact, Verifier},
 };
 
@@ -51,7 +54,7 @@ impl Decoder for BytesCodec {
 }
 
 pub fn stream_messages(first: Bytes, artifact: Artifact) -> impl Stream<Item = Bytes> + Send + use<> {
-    stream::iter([first]).chain(artifact.create_stream().map(|chunk| chunk.expect("generating a chunk cannot fail")))
+    stream::iter([first]).chain(stream_chunks(artifact))
 }
 
 pub async fn read_message<T: DeserializeOwned>(messages: &mut Streaming<Bytes>) -> anyhow::Result<T> {
@@ -62,6 +65,7 @@ pub async fn read_artifact(mut messages: Streaming<Bytes>, artifact: Artifact) -
     let mut verifier = Verifier::new(artifact);
     while let Some(chunk) = messages.message().await? {
         verifier.add_chunk(&chunk);
+        yield_to_calls(artifact).await;
     }
     check_artifact(verifier.finish())
 }

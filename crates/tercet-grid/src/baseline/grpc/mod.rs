@@ -99,6 +99,10 @@ impl Transport for Grpc {
         })
     }
 
+    fn close_connection(&self, peer: NodeIndex) {
+        self.pool.lock().pop(&peer);
+    }
+
     async fn call(&'static self, peer: NodeIndex, call: Call) -> Result<Answer> {
         let mut sender = self.find_connection(peer).await?;
         let service = tower::service_fn(move |request| sender.send_request(request));

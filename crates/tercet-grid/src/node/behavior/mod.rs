@@ -85,6 +85,7 @@ impl Misbehavior {
         let (delay, certificates) = (self.spec.draw_delay(rng), extract_certificates(driver, &gifts));
         match self.spec.behavior {
             Behavior::SlowReader | Behavior::StopReading | Behavior::NeverRelease | Behavior::GiftFlood => {}
+            Behavior::CorruptRanges | Behavior::ServeNothing => {}
             Behavior::NeverRedeem => return None,
             Behavior::DelayedRedeem => driver.sleep_within_load(delay).await?,
             Behavior::Crash => self.schedule_crash(delay),

@@ -15,6 +15,7 @@ use crate::{
         schedule::{Assignment, CallShape, Handoff},
         system::ObjectReference,
     },
+    measure::Class,
     node::{
         behavior,
         interface::{Capability, Gift, ObjectRef, Peer},
@@ -22,6 +23,7 @@ use crate::{
         reference::RecordedReference,
     },
     plan::NodeIndex,
+    workload::ReadMode,
 };
 
 /// A handoff whose shard is reachable.
@@ -67,13 +69,17 @@ impl Scheduler {
     ) -> Vec<Gift> {
         let (driver, mut gifts) = (self.driver, Vec::with_capacity(planned_gifts.len()));
         let mut giver_calls = Vec::new();
+        // The reference to a blob would inherit a restriction to the object's methods.
+        let has_blob = matches!(assignment.job.class, Class::Stampede(index)
+            if driver.plan().stampedes[index as usize].spec.read_mode == ReadMode::Blob);
         for &PlannedGift { handoff, ref reference, is_output, .. } in planned_gifts {
             for _ in 0..handoff.giver_call_count {
                 giver_calls.push(reference.query_unscored(CallShape::draw(&driver.workload().calls, rng)));
             }
             let hops = self.draw_chain(assignment, reference, rng);
             let gift = reference.give(worker.name);
-            let mut remote = if is_output { reference.remote.clone() } else { make_read_only(reference, gift.id) };
+            let mut remote =
+                if is_output || has_blob { reference.remote.clone() } else { make_read_only(reference, gift.id) };
             if let Some(revocations) = &mut revocations {
                 let revoker;
                 (remote, revoker) = remote.revocable();
