@@ -2,6 +2,7 @@
 //! run time 1 s, and its fault lasts from 6 s to 8 s.
 
 mod phases;
+mod stored;
 mod transfers;
 
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use super::{exposure::Exposure, process::score_process, score::Scorer, *};
 use crate::{
     fault::{Cause, FaultRecord},
-    measure::{AssignmentOutcome, AssignmentStart, Class, JobTimes, ObjectEvent, Record, ReferenceStart},
+    measure::{AssignmentOutcome, AssignmentStart, Class, JobTimes, JobTiming, ObjectEvent, Record, ReferenceStart},
     plan::{
         NodeIndex,
         tests::{plan_fleet, plan_smoke},
@@ -95,7 +96,7 @@ fn create_job_log(
 fn create_ready_outcome(origin: Duration) -> AssignmentOutcome {
     let [first_result, all_ready, replied] = [40, 60, 70].map(|micros| origin + Duration::from_micros(micros));
     let times = JobTimes { first_result, all_ready, replied };
-    AssignmentOutcome::ReadyWithoutPhases(times)
+    AssignmentOutcome::from_reply(origin, Some(JobTiming { times, slowest_host: None, phases: Box::default() }))
 }
 
 #[test]

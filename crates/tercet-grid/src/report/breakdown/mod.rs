@@ -88,10 +88,17 @@ pub fn create_breakdowns(plan: &Plan, summary: &Summary) -> Vec<Breakdown> {
             let period = period.start..period.end.max(period.start + MIN_PERIOD);
             Context { plan, summary, data: &summary.breakdown, scope, stampede, period }
         });
-    contexts.map(|context| context.create_breakdown()).filter(|breakdown| breakdown.job_count > 0).collect()
+    contexts.filter(Context::has_data).map(|context| context.create_breakdown()).collect()
 }
 
 impl Context<'_> {
+    /// Returns false for a scope without jobs, and for the jobs of a release that recorded no phases.
+    fn has_data(&self) -> bool {
+        let jobs = self.summary.get_histogram(self.scope, Quantity::AllReady);
+        let timed_job_count = self.get_histogram(Measure::Total(Subject::Job)).count_operations();
+        jobs.count_operations() > 0 && timed_job_count == jobs.count_successes()
+    }
+
     fn create_breakdown(&self) -> Breakdown {
         let jobs = self.summary.get_histogram(self.scope, Quantity::AllReady);
         // Affected jobs have the machines and the period of the base jobs.

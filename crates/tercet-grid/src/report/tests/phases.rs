@@ -3,7 +3,7 @@
 use super::*;
 use crate::{
     launch::{MachineSample, Sample},
-    measure::{JobTiming, Phase, Phases},
+    measure::{Phase, Phases},
     report::breakdown::Breakdown,
 };
 
