@@ -54,6 +54,12 @@ fn pause_of_a_role_appears_in_its_phase_and_in_no_other() {
 }
 
 #[test]
+fn slow_reader_appears_in_its_phase_and_in_no_other() {
+    let recipients = "recipients=[{ share = 1, behavior = 'slow_reader', bytes_per_s = { fixed = 2000000 } }]";
+    assert_only_phase_delayed(&run_grid(&["--set", recipients], "affected"), "download", "reader", 300.0);
+}
+
+#[test]
 fn baselines_report_their_phases_and_the_shares_of_time() {
     for baseline in ["--plain-sockets", "--grpc"] {
         let breakdown = run_grid(&[baseline], "base");

@@ -169,6 +169,10 @@ impl PhaseRecorder {
         self.recording.lock().phases.add_duration(phase, duration);
     }
 
+    pub fn replace_phases(&self, phases: Phases) {
+        self.recording.lock().phases = phases;
+    }
+
     /// Records that a step of `phase` has run since `step_start`, and has reached `offset` of `byte_count` bytes.
     pub fn record_chunk(&self, phase: Phase, step_start: Instant, offset: u64, byte_count: u64) {
         let (now, mut recording) = (Instant::now(), self.recording.lock());

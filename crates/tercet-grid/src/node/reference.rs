@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::FutureExt;
-use tercet::{Health, ReferenceError, ReferenceState, Remote};
+use tercet::{Health, ReferenceError, ReferenceState, Remote, TimingPhase};
 use tercet_check::{GiftId, NodeName};
 
 use super::{
@@ -25,7 +25,7 @@ use crate::{
         system::ObjectReference,
         traffic::{self, OperationGroup},
     },
-    measure::{Class, Phase, time_phase},
+    measure::{Class, Phase, PhaseRecorder},
     plan::Role,
 };
 
@@ -78,12 +78,14 @@ impl RecordedReference {
     fn upload(&self, byte_count: u64) -> impl Future<Output = bool> + use<> {
         let (history, (sent, request, timeout)) = (self.history.clone(), self.start_transfer(Method::Put, byte_count));
         let artifact = Artifact::from_request(&request);
-        let call = self
-            .remote
-            .put(request, artifact.create_declared_stream(&history.driver.workload().artifacts))
-            .timeout(timeout);
+        let stream = artifact.create_declared_stream(&history.driver.workload().artifacts);
+        let tracker = stream.track_timings();
+        let call = self.remote.put(request, stream).timeout(timeout);
         async move {
-            let result = call.await;
+            let (result, timings) = call.timed().await;
+            // The call's later phases overlap the stream's.
+            let is_before_stream = |&(phase, _): &_| matches!(phase, TimingPhase::Handshake | TimingPhase::Fence);
+            record_timings(timings.iter().filter(is_before_stream).chain(tracker.timings().iter()));
             history.record_end(sent, result.as_ref().map(|(reply, _)| reply))
                 && result.is_ok_and(|(_, outcome)| check_transfer(history.driver, sent, outcome))
         }
@@ -96,12 +98,17 @@ impl RecordedReference {
         let blob = if let Class::Stampede(index) = class { find_blob(index).map(|blob| (index, blob)) } else { None };
         let call = self.remote.get(request, blob.map(|(index, _)| index)).timeout(timeout);
         async move {
-            let result = call.await;
+            let (result, timings) = call.timed().await;
+            record_timings(timings.iter());
             let is_correct = history.record_end(sent, result.as_ref().map(|(reply, _)| reply));
             let (true, Ok((_, download))) = (is_correct, result) else { return false };
             let outcome = match (download, blob) {
                 (Download::Stream(stream), None) => {
-                    Verifier::new(artifact).read_stream(throttle_download(history.driver, artifact, stream)).await
+                    let tracker = stream.track_timings();
+                    let stream = throttle_download(history.driver, artifact, stream);
+                    let outcome = Verifier::new(artifact).read_stream(stream).await;
+                    record_timings(timings.iter().chain(tracker.timings().iter()));
+                    outcome
                 }
                 (Download::Blob(reference), Some((_, blob))) => Box::pin(blob.fetch_content(&reference)).await,
                 _ => TransferOutcome::Corrupt,
@@ -127,7 +134,11 @@ impl ObjectReference for RecordedReference {
         let (history, timeout) = (self.history.clone(), self.history.driver.call_timeout());
         let (sent, request) = history.record_send(Method::Query, shape, timeout);
         let call = self.remote.query(request).timeout(timeout);
-        async move { history.record_end(sent, time_phase(Phase::Unknown, call).await.as_ref()) }
+        async move {
+            let (result, timings) = call.timed().await;
+            record_timings(timings.iter());
+            history.record_end(sent, result.as_ref())
+        }
     }
 
     fn transfer_artifact(
@@ -169,6 +180,24 @@ impl Drop for RecordedReference {
         {
             driver.meter().record_broken_reference();
         }
+    }
+}
+
+/// Makes the library's `timings` the phases of the current operation, if it has a recorder.
+fn record_timings(timings: impl Iterator<Item = (TimingPhase, Duration)>) {
+    let convert_phase = |phase| match phase {
+        TimingPhase::Handshake => Phase::Handshake,
+        TimingPhase::Fence => Phase::Fence,
+        TimingPhase::Admission => Phase::Admission,
+        TimingPhase::Network => Phase::Network,
+        TimingPhase::Queue => Phase::HostQueue,
+        TimingPhase::Handler => Phase::Handler,
+        TimingPhase::Source => Phase::Source,
+        TimingPhase::Reader => Phase::Reader,
+        _ => Phase::Unknown,
+    };
+    if let Some(recorder) = PhaseRecorder::get_current() {
+        recorder.replace_phases(timings.map(|(phase, duration)| (convert_phase(phase), duration)).collect());
     }
 }
 
