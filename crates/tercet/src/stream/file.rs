@@ -153,7 +153,9 @@ impl FileReader {
     /// Fails if the file has changed other than by an append. The length of an unchanged file can be false.
     fn poll_end(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         if let (Some(check), FileHandle::Open(file)) = (self.check.take(), &self.handle)
-            && check.is_required(&file.metadata()?)
+            && let metadata = file.metadata()?
+            && check.is_required(&metadata)
+            && !check.try_verify_file(file, &metadata)
         {
             self.end_check = Some(Box::pin(check.verify_file(file.clone())));
         }
@@ -256,14 +258,14 @@ fn get_identity(metadata: &Metadata) -> (u64, u64) {
 
 /// Reads from the page cache on the calling thread, whose CPU cache then holds the bytes for their encryption.
 #[cfg(target_os = "linux")]
-fn read_cached_bytes(file: &File, buffer: &mut [u8], offset: Option<u64>) -> io::Result<usize> {
+pub(super) fn read_cached_bytes(file: &File, buffer: &mut [u8], offset: Option<u64>) -> io::Result<usize> {
     use rustix::io::{ReadWriteFlags, preadv2};
     const CURRENT_POSITION: u64 = u64::MAX;
     Ok(preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset.unwrap_or(CURRENT_POSITION), ReadWriteFlags::NOWAIT)?)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn read_cached_bytes(_: &File, _: &mut [u8], _: Option<u64>) -> io::Result<usize> {
+pub(super) fn read_cached_bytes(_: &File, _: &mut [u8], _: Option<u64>) -> io::Result<usize> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
