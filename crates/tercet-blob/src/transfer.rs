@@ -56,10 +56,12 @@ impl Sender {
         if self.misbehavior == Some(Misbehavior::ServeNothing) {
             return Ok(ByteStream::from_stream(stream::pending()));
         }
-        let segments = stream::iter(self.content()?.layout().list_segments(pieces));
+        let layout = self.content()?.layout();
+        let length = layout.list_segments(pieces).map(|segment| layout.compute_encoded_length(&segment) as u64).sum();
+        let segments = stream::iter(layout.list_segments(pieces));
         let (max_rate, traffic) = (self.max_rate, self.traffic.clone());
         let chunks = segments.then(move |segment| self.clone().encode_segment(segment));
-        let Some(rate) = max_rate else { return Ok(ByteStream::from_stream(chunks)) };
+        let Some(rate) = max_rate else { return Ok(ByteStream::from_stream(chunks).with_length(length)) };
 
         let slice_bytes = ((rate as f64 * SLICE_DURATION.as_secs_f64()) as usize).max(1);
         let split_chunk = move |chunk: Bytes| {
