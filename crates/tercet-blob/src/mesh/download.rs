@@ -26,8 +26,8 @@ use crate::transfer::Receiver;
 use crate::{BlobError, Blobs, Location};
 
 /// More than a source's, so that a recipient whose link is not full seldom declines an offer.
-const QUEUE_DURATION: Duration = Duration::from_millis(60);
-const MIN_WINDOW_SIZE: usize = 3;
+const QUEUE_DURATION: Duration = Duration::from_millis(160);
+const MIN_WINDOW_SIZE: usize = 4;
 /// The sources share this many concurrent reads, but each may have one, and none more than `MAX_READS_PER_SOURCE`.
 const SHARED_READ_COUNT: usize = 16;
 const MAX_READS_PER_SOURCE: usize = 4;
@@ -157,7 +157,7 @@ impl<'a> Download<'a> {
             uploader,
             registration,
             picker: Picker::new(content.layout().piece_count()),
-            window: Window::new(now, QUEUE_DURATION, MIN_WINDOW_SIZE),
+            window: Window::new(QUEUE_DURATION, MIN_WINDOW_SIZE),
             sources: FxHashMap::default(),
             corrupt_node_ids: FxHashSet::default(),
             offers: FuturesUnordered::new(),

@@ -12,10 +12,11 @@ use crate::layout::Layout;
 use crate::piece_set::PieceSet;
 use crate::protocol::EndedOffer;
 
-const QUEUE_DURATION: Duration = Duration::from_millis(30);
-const MIN_WINDOW_SIZE: usize = 3;
-/// A window is divided into this many offers, so that the link stays busy while one of them is negotiated.
-const OFFERS_PER_WINDOW: usize = 4;
+const QUEUE_DURATION: Duration = Duration::from_millis(80);
+const MIN_WINDOW_SIZE: usize = 4;
+/// A window is divided into this many offers if it has the callers. Fewer leave the link idle, because each transfer pauses
+/// for its negotiation and its losses.
+const OFFERS_PER_WINDOW: usize = 8;
 /// With the number of reads for each source, this bounds what an interrupted transfer repeats.
 const MAX_OFFER_BYTES: u64 = 16 << 20;
 /// A caller with an overdue offer gets no other one for this long.
@@ -60,9 +61,9 @@ struct OpenOffer {
 }
 
 impl OfferQueue {
-    pub fn new(now: Instant, layout: Layout, is_host: bool) -> Self {
+    pub fn new(layout: Layout, is_host: bool) -> Self {
         Self {
-            window: Window::new(now, QUEUE_DURATION, MIN_WINDOW_SIZE),
+            window: Window::new(QUEUE_DURATION, MIN_WINDOW_SIZE),
             max_piece_count: (MAX_OFFER_BYTES / layout.piece_bytes()).max(1) as usize,
             requests: Vec::new(),
             offers: Vec::new(),
@@ -98,8 +99,9 @@ impl OfferQueue {
         self.requests.retain(|request| !request.reply.is_closed());
         while self.window.count_in_flight(now, self.offers.iter().map(|offer| &offer.flight)) < self.window.size() {
             let Some(index) = self.find_next_request(now, available) else { return };
+            let offer_count = (self.offers.len() + self.requests.len()).clamp(2, OFFERS_PER_WINDOW);
+            let share = (self.window.size() / offer_count).clamp(1, self.max_piece_count);
             let Request { caller, missing, reply, .. } = self.requests.swap_remove(index);
-            let share = self.window.size().div_ceil(OFFERS_PER_WINDOW).min(self.max_piece_count);
             let piece_count = share.min(missing.intersection_count(available));
             let proposed = self.send_counts.as_ref().map(|counts| missing.select_lowest(piece_count, counts, 0));
             let id = self.open_offer(now, caller, piece_count, proposed.clone().unwrap_or_default());

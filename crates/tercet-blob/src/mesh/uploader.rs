@@ -52,7 +52,7 @@ struct AdmittedCaller {
 impl Uploader {
     pub fn new(sender: Sender, layout: Layout, is_host: bool) -> Arc<Self> {
         let now = Instant::now();
-        let queue = OfferQueue::new(now, layout, is_host);
+        let queue = OfferQueue::new(layout, is_host);
         Arc::new(Self {
             sender: Arc::new(sender),
             layout,

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// How long a reduction of the size takes.
-const DECAY_DURATION: Duration = Duration::from_secs(1);
 const INITIAL_LATENCY: Duration = Duration::from_millis(100);
 const LATENCY_WEIGHT: f64 = 0.125;
 /// A transfer is overdue after this many typical latencies.
@@ -20,7 +18,6 @@ pub(super) struct Window {
     queue_duration: Duration,
     min_size: f64,
     size: f64,
-    resized_at: Instant,
     delivered_count: u64,
     typical_latency: Duration,
 }
@@ -34,16 +31,9 @@ pub(super) struct Flight {
 }
 
 impl Window {
-    pub fn new(now: Instant, queue_duration: Duration, min_size: usize) -> Self {
+    pub fn new(queue_duration: Duration, min_size: usize) -> Self {
         let min_size = min_size as f64;
-        Self {
-            queue_duration,
-            min_size,
-            size: min_size,
-            resized_at: now,
-            delivered_count: 0,
-            typical_latency: INITIAL_LATENCY,
-        }
+        Self { queue_duration, min_size, size: min_size, delivered_count: 0, typical_latency: INITIAL_LATENCY }
     }
 
     pub fn size(&self) -> usize {
@@ -58,11 +48,11 @@ impl Window {
     pub fn record_delivery(&mut self, now: Instant, flight: Flight, min_latency: &mut Option<Duration>) {
         let latency = now - flight.started_at;
         self.delivered_count += flight.piece_count as u64;
-        let target_latency = self.queue_duration + min_latency.unwrap_or_default().mul_f64(1.5);
-        let gain = target_latency.div_duration_f64(latency).min(2.0);
-        let sample = (self.delivered_count - flight.delivered_count) as f64 * gain;
-        let decay = (-(now - self.resized_at).div_duration_f64(DECAY_DURATION)).exp();
-        (self.size, self.resized_at) = (sample.max(self.size * decay).max(self.min_size), now);
+        let target_latency = self.queue_duration + min_latency.unwrap_or_default();
+        let sample = (self.delivered_count - flight.delivered_count) as f64 * target_latency.div_duration_f64(latency);
+        // The size follows the samples within about one latency, and at most doubles in that time.
+        let weight = (flight.piece_count as f64 / self.size).min(1.0);
+        self.size = (self.size + weight * (sample.min(2.0 * self.size) - self.size)).max(self.min_size);
 
         let bounded_latency = latency.min(self.overdue_age());
         self.typical_latency =
