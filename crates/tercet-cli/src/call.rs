@@ -1,6 +1,7 @@
 //! `tercet call`.
 
 use std::path::PathBuf;
+use std::rc::Rc;
 
 use anyhow::{Context, Result, anyhow};
 use tercet::{NodeId, Value};
@@ -13,6 +14,7 @@ use crate::interrupt::Interrupts;
 use crate::result::{export_result, is_application_error};
 use crate::sequence::call_in_sequence;
 use crate::terminal::{Format, print_error_line, print_line};
+use crate::timings::TimingLog;
 use crate::transfer::Transfers;
 
 const HELP: &str = r#"Values that JSON lacks:
@@ -52,17 +54,27 @@ pub struct Options {
     /// Do not check the argument names against the object's description, which saves a round trip
     #[arg(long)]
     unchecked: bool,
+    /// Print to standard error where the time of the connection, the calls and the streams went
+    #[arg(long)]
+    timings: bool,
 }
 
 pub async fn call_method(client: &Client, options: &Options, format: Format) -> Result<()> {
+    let timing_log = Rc::default();
+    let result = run_call(client, options, format, &timing_log).await;
+    result.and(if options.timings { timing_log.print_lines(format) } else { Ok(()) })
+}
+
+async fn run_call(client: &Client, options: &Options, format: Format, timing_log: &Rc<TimingLog>) -> Result<()> {
     let (mut interrupts, pipe_guard) = Interrupts::listen(format)?;
-    let mut transfers = Transfers::new(pipe_guard);
+    let mut transfers = Transfers::new(pipe_guard, timing_log.clone());
     let prepare = async {
         let destinations = open_destinations(&options.output).await?;
         let arguments = build_arguments(options.arguments.as_ref(), &client.node, &mut transfers).await?;
         let has_uploads = transfers.has_uploads();
         let next_arguments = build_arguments(options.then.get(1), &client.node, &mut transfers).await?;
         let target = client.connect().await?;
+        timing_log.record_connection(&target);
         if !options.unchecked {
             check_argument_names(&target, &options.method, &arguments).await?;
         }
@@ -75,9 +87,11 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
         match options.then.first() {
             Some(next_method) => {
                 let (first, second) = ((options.method.as_str(), arguments), (next_method.as_str(), next_arguments));
-                call_in_sequence(&target, first, second, client, options.unchecked, has_uploads).await
+                call_in_sequence(&target, first, second, client, options.unchecked, has_uploads, timing_log).await
             }
-            None => Ok(target.call_dynamic(&options.method, arguments).cancel_on_drop().await?),
+            None => Ok(timing_log
+                .await_call(&options.method, target.call_dynamic(&options.method, arguments).cancel_on_drop())
+                .await?),
         }
     };
     let mut result = interrupts.run_step(call, Failure::OutcomeUnknown).await?;

@@ -16,6 +16,7 @@ mod result;
 mod sequence;
 mod target;
 mod terminal;
+mod timings;
 mod top;
 mod transfer;
 

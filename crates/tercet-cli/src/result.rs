@@ -67,6 +67,7 @@ async fn export_stream(value: &mut Value, destination: Destination, transfers: &
         content => (content, false),
     };
     let Value::Stream(stream) = content else { unreachable!("an attachment is a reference or a stream") };
+    transfers.timing_log.track_stream("download", &destination.name, &stream);
     *value = if is_message_stream {
         let (count, error) = write_lines(stream, destination).await?;
         let fields = [path, ("count", count.into())].into_iter().chain(error.map(|error| ("error", error)));

@@ -9,6 +9,7 @@ use crate::arguments::check_argument_names;
 use crate::client::Client;
 use crate::exit::Failure;
 use crate::result::is_application_error;
+use crate::timings::TimingLog;
 
 /// Larger arguments can become a large payload, whose progress extends only the timeout of its own call.
 const MAX_PIPELINED_BYTES: usize = 16 * 1024;
@@ -21,15 +22,17 @@ pub async fn call_in_sequence(
     client: &Client,
     is_unchecked: bool,
     has_uploads: bool,
+    timing_log: &TimingLog,
 ) -> Result<Value> {
     let is_pipelined = !has_uploads && estimate_bytes(&first.1) <= MAX_PIPELINED_BYTES;
     let (first_call, reference) = target.call_dynamic_pipelined(first.0, first.1);
-    let (mut first_call, reference) = (first_call.cancel_on_drop(), client.apply_call_options(&reference));
+    let mut first_call = pin!(timing_log.await_call(first.0, first_call.cancel_on_drop()));
+    let reference = client.apply_call_options(&reference);
     let mut second_call = pin!(async {
         if !is_unchecked {
             check_argument_names(&reference, second.0, &second.1).await?;
         }
-        anyhow::Ok(reference.call_dynamic(second.0, second.1).cancel_on_drop().await?)
+        anyhow::Ok(timing_log.await_call(second.0, reference.call_dynamic(second.0, second.1).cancel_on_drop()).await?)
     });
     let (first_result, second_result) = tokio::select! {
         biased;

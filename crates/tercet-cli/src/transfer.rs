@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Seek};
 use std::os::fd::AsFd;
+use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -15,6 +16,7 @@ use tokio::sync::oneshot;
 use crate::destination::Destination;
 use crate::interrupt::PipeGuard;
 use crate::terminal::{STANDARD_STREAM, claim_standard_input};
+use crate::timings::TimingLog;
 
 /// The content of a `$file` object.
 #[derive(Default)]
@@ -73,11 +75,18 @@ pub struct Transfers {
     uploads: Vec<(String, oneshot::Receiver<StreamError>)>,
     /// The first failed read of an upload, or invalid line of a `$messages` file.
     input_error: Arc<OnceLock<String>>,
+    pub timing_log: Rc<TimingLog>,
 }
 
 impl Transfers {
-    pub fn new(pipe_guard: PipeGuard) -> Self {
-        Self { pipe_guard, progress_bars: MultiProgress::new(), uploads: Vec::new(), input_error: Arc::default() }
+    pub fn new(pipe_guard: PipeGuard, timing_log: Rc<TimingLog>) -> Self {
+        Self {
+            pipe_guard,
+            progress_bars: MultiProgress::new(),
+            uploads: Vec::new(),
+            input_error: Arc::default(),
+            timing_log,
+        }
     }
 
     pub fn open_upload(&mut self, upload: Upload) -> Result<ByteStream> {
@@ -138,6 +147,7 @@ impl Transfers {
         let length = source.length();
         let (stream, end) =
             declare_length(ByteStream::from_stream(source.inspect_err(record_error)), length).observe_end();
+        self.timing_log.track_stream("upload", &path, &stream);
         self.uploads.push((path, end));
         stream
     }

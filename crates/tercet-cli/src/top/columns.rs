@@ -28,6 +28,12 @@ pub fn format_name(name: &str, node_id: NodeId) -> String {
     name.escape_debug().take(MAX_NAME_WIDTH).collect::<String>().replace(' ', "_")
 }
 
+/// Joins words that a node has reported with commas, as printable text.
+pub fn format_words(words: &[impl AsRef<str>]) -> String {
+    let text = Vec::from_iter(words.iter().map(AsRef::as_ref)).join(",");
+    if text.is_empty() { "-".to_owned() } else { text.escape_debug().to_string().replace(' ', "_") }
+}
+
 /// Formats microseconds as milliseconds. Zero means that there is no measurement.
 pub fn format_millis(microseconds: u64) -> String {
     let precision = if microseconds < 10_000 { 2 } else { 0 };

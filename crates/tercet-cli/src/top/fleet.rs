@@ -8,9 +8,11 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use tercet::{Address, Health, NodeId, PeerStatistics, Statistics};
 
-use super::SortKey;
-use super::columns::{Column, format_millis, format_name, format_percent, format_quantity, format_rate, format_table};
+use super::columns::{
+    Column, format_millis, format_name, format_percent, format_quantity, format_rate, format_table, format_words,
+};
 use super::sample::{Sample, Source};
+use super::{Columns, SortKey};
 
 #[derive(Serialize)]
 pub struct Fleet<'a> {
@@ -38,6 +40,9 @@ struct Row<'a> {
     loss_per_mille: u64,
     observer_count: usize,
     suspecting_count: usize,
+    /// Empty if only nodes of release 0.3.0 observe it.
+    release: &'a str,
+    features: &'a [String],
 }
 
 /// The readings that concern one node.
@@ -78,8 +83,8 @@ impl<'a> Fleet<'a> {
         Self { nodes }
     }
 
-    pub fn format_lines(&self) -> Vec<String> {
-        format_table(&Row::COLUMNS, &self.nodes)
+    pub fn format_lines(&self, columns: Columns) -> Vec<String> {
+        format_table(if columns == Columns::Features { &Row::FEATURE_COLUMNS } else { &Row::COLUMNS }, &self.nodes)
     }
 }
 
@@ -100,6 +105,8 @@ impl<'a> Readings<'a> {
         let compute_median = |values: Vec<u64>| find_median(values.into_iter().filter(|&value| value > 0).collect());
         // The estimate of an idle session is old, but that of this command is always fresh.
         let probe_us = self.probe.map_or(0, |peer| peer.round_trip_us);
+        // An observer's session can be with an earlier process of the node, but this command's has just been used.
+        let negotiated = self.probe.into_iter().chain(callers()).find(|peer| !peer.release.is_empty());
         Row {
             node_id,
             name: own_name.or(observers().map(|peer| &peer.name).find(|name| !name.is_empty())).map_or("", |name| name),
@@ -119,6 +126,8 @@ impl<'a> Readings<'a> {
                 / observers().count().max(1) as u64,
             observer_count: observers().count(),
             suspecting_count: observers().filter(|peer| peer.is_suspect).count(),
+            release: negotiated.map_or("", |peer| &peer.release),
+            features: negotiated.map_or(&[], |peer| &peer.features),
         }
     }
 }
@@ -130,7 +139,7 @@ fn find_median(mut values: Vec<u64>) -> u64 {
 }
 
 impl Row<'_> {
-    const COLUMNS: [Column<Self>; 15] = [
+    const COLUMNS: [Column<Self>; 16] = [
         ("<NODE", |row| format!("{:.8}", row.node_id)),
         ("<NAME", |row| format_name(row.name, row.node_id)),
         ("<STATE", |row| row.get_state().to_owned()),
@@ -145,7 +154,15 @@ impl Row<'_> {
         ("BUFFER", |row| row.statistics.map_or("-".into(), |_| format_quantity(row.get_value(SortKey::Buffered)))),
         ("IN/s", |row| format_rate(row.bytes_received_per_s)),
         ("OUT/s", |row| format_rate(row.bytes_sent_per_s)),
+        ("<RELEASE", |row| format_words(&[row.release])),
         ("<ADDRESS", Self::format_address),
+    ];
+
+    const FEATURE_COLUMNS: [Column<Self>; 4] = [
+        Self::COLUMNS[0],
+        Self::COLUMNS[1],
+        ("<RELEASE", |row| format_words(&[row.release])),
+        ("<FEATURES", |row| format_words(row.features)),
     ];
 
     fn is_suspect(&self) -> bool {

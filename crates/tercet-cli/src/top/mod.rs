@@ -5,6 +5,7 @@ mod fleet;
 mod sample;
 mod screen;
 mod table;
+mod timings;
 
 use std::io::{self, IsTerminal};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use self::fleet::Fleet;
 use self::sample::Source;
 use self::screen::Screen;
 use self::table::Table;
+use self::timings::TimingTable;
 use crate::client::{Client, ClientOptions, parse_duration};
 use crate::terminal::Format;
 
@@ -39,6 +41,20 @@ pub struct Options {
     /// The column by which rows are sorted, highest first
     #[arg(short, long, value_enum, default_value_t)]
     sort: SortKey,
+    /// The columns to show
+    #[arg(long, value_enum, default_value_t)]
+    columns: Columns,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
+enum Columns {
+    /// Latency, state and load
+    #[default]
+    Load,
+    /// The mean milliseconds in each phase of calls, handoffs and streams, the slowest first
+    Timings,
+    /// The release and the features of each peer
+    Features,
 }
 
 #[derive(Clone, Copy, Default, clap::ValueEnum)]
@@ -58,25 +74,27 @@ enum SortKey {
 enum View<'a> {
     Node(Table<'a>),
     Fleet(Fleet<'a>),
+    Timings(TimingTable<'a>),
 }
 
 impl View<'_> {
-    fn format_lines(&self) -> Vec<String> {
+    fn format_lines(&self, columns: Columns) -> Vec<String> {
         match self {
-            Self::Node(table) => table.format_lines(),
-            Self::Fleet(fleet) => fleet.format_lines(),
+            Self::Node(table) => table.format_lines(columns),
+            Self::Fleet(fleet) => fleet.format_lines(columns),
+            Self::Timings(table) => table.format_lines(),
         }
     }
 }
 
 pub async fn monitor_nodes(client: &Client, options: &Options, format: Format) -> Result<()> {
     if format == Format::Json || options.count.is_some() || !io::stdout().is_terminal() {
-        let print_view = |view: View| format.print(&view, || view.format_lines().join("\n"));
+        let print_view = |view: View| format.print(&view, || view.format_lines(options.columns).join("\n"));
         return show_samples(client, options, options.count.unwrap_or(1), print_view).await;
     }
     let screen = Screen::open()?;
     tokio::select! {
-        result = show_samples(client, options, u64::MAX, |view| screen.draw_lines(&view.format_lines())) => result,
+        result = show_samples(client, options, u64::MAX, |view| screen.draw_lines(&view.format_lines(options.columns))) => result,
         result = screen.wait_for_quit_key() => result,
     }
 }
@@ -92,13 +110,18 @@ async fn show_samples(
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     for _ in 0..count {
         interval.tick().await;
-        if let [source] = &mut sources[..] {
-            let (sample, previous) = source.update().await?;
-            show_view(View::Node(Table::new(sample, previous, options.sort)))?;
-        } else {
-            sample::update_fleet(&mut sources).await?;
-            show_view(View::Fleet(Fleet::new(&sources, (client.node.id(), &client.node.peers()), options.sort)))?;
+        match &mut sources[..] {
+            [source] => source.update().await?,
+            sources => sample::update_fleet(sources).await?,
         }
+        let own_peers = client.node.peers();
+        show_view(match &sources[..] {
+            _ if options.columns == Columns::Timings => View::Timings(TimingTable::new(sample::list_samples(&sources))),
+            [Source { latest: Some(sample), previous, .. }] => {
+                View::Node(Table::new(sample, previous.as_ref(), options.sort))
+            }
+            _ => View::Fleet(Fleet::new(&sources, (client.node.id(), &own_peers), options.sort)),
+        })?;
     }
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Readings of nodes through their administration objects.
 
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -30,6 +31,15 @@ impl Sample {
         Some((total.saturating_sub(earlier_total) as f64 / seconds).round() as u64)
     }
 
+    /// Returns each session with its reading in `previous`. A peer's sessions are matched in the order of their lists.
+    pub fn match_sessions<'a>(&self, previous: Option<&'a Self>) -> Vec<(&PeerStatistics, Option<&'a PeerStatistics>)> {
+        let mut earlier_sessions = HashMap::<_, Vec<_>>::new();
+        for peer in previous.iter().flat_map(|previous| &previous.peers).rev() {
+            earlier_sessions.entry(peer.node_id).or_default().push(peer);
+        }
+        self.peers.iter().map(|peer| (peer, earlier_sessions.get_mut(&peer.node_id).and_then(Vec::pop))).collect()
+    }
+
     pub fn compute_counter_rate(&self, previous: Option<&Self>, get_total: fn(&Counters) -> u64) -> Option<u64> {
         self.compute_rate(previous, get_total(&self.statistics.counters), get_total(&previous?.statistics.counters))
     }
@@ -51,8 +61,8 @@ impl<'a> Source<'a> {
         Self { client, target, administration: None, latest: None, previous: None, error: None }
     }
 
-    /// Returns a new sample and the previous one. It connects again if the reference has broken.
-    pub async fn update(&mut self) -> Result<(&Sample, Option<&Sample>)> {
+    /// Takes a new sample, and keeps the previous one. It connects again if the reference has broken.
+    pub async fn update(&mut self) -> Result<()> {
         let administration = match &mut self.administration {
             Some(administration) if !matches!(administration.state(), ReferenceState::Broken(_)) => administration,
             slot => slot.insert(self.client.connect_to(self.target).await?.cast()),
@@ -60,17 +70,24 @@ impl<'a> Source<'a> {
         let (name, health) = (administration.name(), administration.health());
         let results = tokio::try_join!(name, health, administration.statistics(), administration.peers());
         let (name, health, statistics, peers) = check_administration_result(results)?;
-        self.previous = self.latest.take();
-        let sample = self.latest.insert(Sample { time: Instant::now(), name, health, statistics, peers });
-        Ok((sample, self.previous.as_ref()))
+        self.previous = self.latest.replace(Sample { time: Instant::now(), name, health, statistics, peers });
+        Ok(())
     }
+}
+
+/// Returns the latest and the previous sample of each node that has answered, once even if several targets name it.
+pub fn list_samples<'a>(sources: &'a [Source<'_>]) -> impl Iterator<Item = (&'a Sample, Option<&'a Sample>)> {
+    let mut node_ids = HashSet::new();
+    let answered =
+        sources.iter().filter(move |source| source.error.is_none() && node_ids.insert(source.target.get_host().0));
+    answered.filter_map(|source| Some((source.latest.as_ref()?, source.previous.as_ref())))
 }
 
 /// Samples all nodes concurrently. It fails only if none has ever answered.
 pub async fn update_fleet(sources: &mut [Source<'_>]) -> Result<()> {
     let updates = sources.iter_mut().map(async |source| {
         let result = match timeout(FLEET_SAMPLE_TIMEOUT, source.update()).await {
-            Ok(result) => result.map(drop),
+            Ok(result) => result,
             Err(_) => Err(anyhow!("no answer within {FLEET_SAMPLE_TIMEOUT:?}").context(Failure::NotServing)),
         };
         source.error = result.as_ref().err().map(format_error);

@@ -1,14 +1,15 @@
 //! The view of one node, with a row for each session.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 
 use serde::Serialize;
 use tercet::{Health, PeerStatistics, Statistics};
 
-use super::SortKey;
-use super::columns::{Column, format_millis, format_name, format_percent, format_quantity, format_rate, format_table};
+use super::columns::{
+    Column, format_millis, format_name, format_percent, format_quantity, format_rate, format_table, format_words,
+};
 use super::sample::Sample;
+use super::{Columns, SortKey};
 
 #[derive(Serialize)]
 pub struct Table<'a> {
@@ -33,13 +34,8 @@ struct Row<'a> {
 
 impl<'a> Table<'a> {
     pub fn new(sample: &'a Sample, previous: Option<&Sample>, sort_key: SortKey) -> Self {
-        // A peer can have several sessions. They are matched in the order in which the node lists them.
-        let mut earlier_sessions = HashMap::<_, Vec<_>>::new();
-        for peer in previous.iter().flat_map(|previous| &previous.peers).rev() {
-            earlier_sessions.entry(peer.node_id).or_default().push((peer.bytes_received, peer.bytes_sent));
-        }
-        let mut peers = Vec::from_iter(sample.peers.iter().map(|peer| {
-            let (received, sent) = earlier_sessions.get_mut(&peer.node_id).and_then(Vec::pop).unwrap_or_default();
+        let mut peers = Vec::from_iter(sample.match_sessions(previous).into_iter().map(|(peer, earlier)| {
+            let (received, sent) = earlier.map_or((0, 0), |earlier| (earlier.bytes_received, earlier.bytes_sent));
             Row {
                 peer,
                 bytes_received_per_s: sample.compute_rate(previous, peer.bytes_received, received),
@@ -59,7 +55,7 @@ impl<'a> Table<'a> {
         }
     }
 
-    pub fn format_lines(&self) -> Vec<String> {
+    pub fn format_lines(&self, columns: Columns) -> Vec<String> {
         let Statistics { session_count, connection_count, object_count, counters, .. } = self.statistics;
         let header = [
             format!("Node:     {}", format!("{} ({})", self.name, self.health).escape_debug()),
@@ -92,12 +88,13 @@ impl<'a> Table<'a> {
             ),
             String::new(),
         ];
-        header.into_iter().chain(format_table(&Row::COLUMNS, &self.peers)).collect()
+        let columns = if columns == Columns::Features { &Row::FEATURE_COLUMNS[..] } else { &Row::COLUMNS };
+        header.into_iter().chain(format_table(columns, &self.peers)).collect()
     }
 }
 
 impl Row<'_> {
-    const COLUMNS: [Column<Self>; 18] = [
+    const COLUMNS: [Column<Self>; 19] = [
         ("<PEER", |row| format!("{:.8}", row.peer.node_id)),
         ("<NAME", |row| format_name(&row.peer.name, row.peer.node_id)),
         ("<STATE", |row| row.get_state().to_owned()),
@@ -115,7 +112,15 @@ impl Row<'_> {
         ("IN/s", |row| format_rate(row.bytes_received_per_s)),
         ("OUT/s", |row| format_rate(row.bytes_sent_per_s)),
         ("TOTAL", |row| format_quantity(row.get_value(SortKey::Total))),
+        ("<RELEASE", |row| format_words(&[&row.peer.release])),
         ("<ADDRESS", |row| row.peer.address.to_string()),
+    ];
+
+    const FEATURE_COLUMNS: [Column<Self>; 4] = [
+        Self::COLUMNS[0],
+        Self::COLUMNS[1],
+        ("<RELEASE", |row| format_words(&[&row.peer.release])),
+        ("<FEATURES", |row| format_words(&row.peer.features)),
     ];
 
     fn get_value(&self, key: SortKey) -> u64 {

@@ -201,3 +201,20 @@ fn repeat_no_secret_in_an_error() {
         assert!(matches!(status, Some(2 | 3)) && !secrets.iter().any(|secret| stderr.contains(secret)), "{stderr}");
     }
 }
+
+#[test]
+fn print_timings_to_standard_error() {
+    let fixture = Fixture::start();
+    fixture.write_file("input.txt", "text");
+    let arguments = ["echo_stream", r#"{"data": {"$file": "input.txt"}}"#, "-o", "output.txt", "--timings", "--json"];
+    let stderr = fixture.call_service(&arguments).stderr;
+    let lines = Vec::from_iter(stderr.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap()));
+    for (operation, phase) in
+        [("connect", "handshake"), ("call", "network"), ("upload", "network"), ("download", "reader")]
+    {
+        let line = lines.iter().find(|line| line["operation"] == operation).unwrap();
+        assert!(line["timings"][format!("{phase}_us")].as_u64() > Some(0), "{stderr}");
+    }
+    let stderr = fixture.call_service(&["block", "--timeout=100ms", "--timings"]).stderr;
+    assert!(stderr.contains("\ncall block: ") && stderr.contains("unknown "), "{stderr}");
+}

@@ -91,3 +91,33 @@ fn show_a_node_of_which_only_one_target_fails() {
     let fixture = Fixture::start();
     assert_eq!(run_top(&fixture, &["@admin.uri", "@service.uri"])["nodes"][0]["error"], Value::Null);
 }
+
+#[test]
+fn show_the_phase_that_makes_a_shard_slow() {
+    let fixture = Fixture::start();
+    let (_nodes, shards) = start_shards(&fixture, DELAY + Duration::from_millis(10));
+    shards.iter().for_each(|shard| fixture.runtime.block_on(shard.read()).unwrap());
+    for targets in [&["@admin.uri"][..], &["@admin.uri", "@admin.uri", "@shards.txt"]] {
+        let view = run_top(&fixture, &[targets, &["--columns=timings"]].concat());
+        let rows = view["timings"].as_array().unwrap();
+        let all_calls = rows.iter().find(|row| row["peer"].is_null() && row["operation"] == "call").unwrap();
+        assert_eq!(all_calls["count"], 10);
+        let row = rows.iter().find(|row| !row["peer"].is_null()).unwrap();
+        assert!(
+            row["name"] == "store 5" && row["mean"]["handler_us"].as_u64() >= Some(DELAY.as_micros() as u64),
+            "{row}"
+        );
+    }
+}
+
+#[test]
+fn show_the_release_and_the_features_of_each_peer() {
+    let fixture = Fixture::start();
+    let (_nodes, _shards) = start_shards(&fixture, Duration::ZERO);
+    let expected = [env!("CARGO_PKG_VERSION").to_owned(), fixture.node.peers()[0].features.join(",")];
+    for target in ["@admin.uri", "@shards.txt"] {
+        let text = fixture.run_command(&["top", target, "--columns=features"]).expect_text();
+        let row = text.lines().find(|line| line.contains("store_5")).unwrap();
+        assert_eq!(Vec::from_iter(row.split_whitespace().skip(2)), expected, "{text}");
+    }
+}

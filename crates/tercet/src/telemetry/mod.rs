@@ -6,6 +6,7 @@ mod observation;
 mod opentelemetry;
 mod peer_metrics;
 mod recording;
+mod release_metrics;
 mod timings;
 mod trace;
 mod tracker;
@@ -19,6 +20,7 @@ use self::call_metrics::CallMetrics;
 pub(crate) use self::observation::Observation;
 use self::peer_metrics::PeerMetrics;
 pub(crate) use self::recording::spawn_metrics_task;
+use self::release_metrics::ReleaseMetrics;
 use self::timings::PhaseMetrics;
 pub(crate) use self::timings::{EndedOperation, TimingObservers, observe_handoff, observe_stream, track_stream};
 pub(crate) use self::trace::Trace;
@@ -37,6 +39,7 @@ pub(crate) struct Telemetry {
     handler_metrics: Option<CallMetrics>,
     phase_metrics: Option<Box<PhaseMetrics>>,
     peer_metrics: parking_lot::Mutex<PeerMetrics>,
+    release_metrics: parking_lot::Mutex<ReleaseMetrics>,
 }
 
 impl Telemetry {
@@ -47,6 +50,7 @@ impl Telemetry {
             handler_metrics: register("tercet_handler_duration_seconds", "Time from the start of a handler to its end"),
             phase_metrics: interval.map(|_| Box::default()),
             peer_metrics: Default::default(),
+            release_metrics: Default::default(),
             unavailable_reason: None.into(),
             name,
             interceptors,

@@ -13,7 +13,8 @@ impl Node {
     /// `tercet_calls_handled_total`, with the node's name as the label `node`. The slowest hosts have gauges such as
     /// `tercet_peer_call_latency_seconds`, with the label `peer`. Call this before each scrape, or set
     /// [`metrics_interval`](crate::NodeBuilder::metrics_interval), which also records the histograms
-    /// `tercet_call_duration_seconds` and `tercet_handler_duration_seconds` by `interface`, `method` and `outcome`.
+    /// `tercet_call_duration_seconds` and `tercet_handler_duration_seconds` by `interface`, `method` and `outcome`,
+    /// and `tercet_phase_duration_seconds` by `operation` and [`phase`](crate::TimingPhase).
     pub fn record_metrics(&self) {
         report_missing_recorder();
         let statistics = self.statistics();
@@ -28,7 +29,9 @@ impl Node {
             describe_counter!(name.clone(), format!("tercet::Counters::{field}"));
             counter!(name, &labels).absolute(value);
         }
-        self.shared().settings.telemetry.peer_metrics.lock().record(self.name(), self.peers());
+        let (telemetry, peers) = (&self.shared().settings.telemetry, self.peers());
+        telemetry.release_metrics.lock().record(self.name(), &peers);
+        telemetry.peer_metrics.lock().record(self.name(), peers);
     }
 }
 

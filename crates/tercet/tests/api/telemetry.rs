@@ -97,7 +97,11 @@ async fn metrics_reach_the_recorder() -> Result<()> {
     assert_eq!(values["tercet_sessions client"], &DebugValue::Gauge(1.0.into()));
     let peer_latency = values[&format!("tercet_peer_call_latency_seconds client {}", host.node.id())];
     assert!(matches!(peer_latency, DebugValue::Gauge(seconds) if seconds.0 > 0.0), "{peer_latency:?}");
+    let features = client.peers()[0].features.join("/");
+    let release_series = format!("tercet_sessions_by_release client {} {features}", env!("CARGO_PKG_VERSION"));
+    assert_eq!(values[&release_series], &DebugValue::Gauge(1.0.into()));
     for (series, sample_count) in [
+        ("phase_duration_seconds client handoff handshake", 1),
         ("call_duration_seconds client Service append ok", 1),
         ("call_duration_seconds client Service append_to err", 1),
         ("call_duration_seconds client Service take_reference dropped", 1),
@@ -108,6 +112,7 @@ async fn metrics_reach_the_recorder() -> Result<()> {
         let value = values[&format!("tercet_{series}")];
         assert!(matches!(value, DebugValue::Histogram(samples) if samples.len() == sample_count), "{series}");
     }
+    assert!(values.contains_key("tercet_phase_duration_seconds client call network"));
     assert_eq!(values.keys().filter(|series| series.starts_with("tercet_call_duration")).count(), 1_025);
     assert!(
         values.contains_key("tercet_sent_bytes_total client") && !values.keys().any(|name| name.contains("_count "))
