@@ -31,5 +31,5 @@ A limit of 0.5 s on the backoff made it worse (9 of 240).
 `queued_downloads_survive_a_partition_before_their_wait_is_reported` and `count_a_wait_whose_reports_arrive_together_after_a_partition`.
 
 **The limit is K80.** When answers gained their reports of timings, a few more bytes moved the start at 1.3 s among the
-runs that fail, so that start is now an expected failure. An early report, 250 ms into a wait, let all 15 starts pass. It
+runs that fail, and the next unrelated change moved it back. An early report, 250 ms into a wait, let all 15 starts pass. It
 failed `calls_keep_their_priority_on_a_long_path` and `varying_delay_leaves_most_of_the_unscheduled_rate`, and was removed.

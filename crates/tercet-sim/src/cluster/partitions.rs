@@ -109,12 +109,5 @@ fn queued_downloads_survive_a_partition_that_is_shorter_than_their_timeout() {
 
 #[test]
 fn queued_downloads_survive_a_partition_before_their_wait_is_reported() {
-    (5..=12).chain(14..=19).for_each(|index| assert_downloads_survive_partition(index * 100 * MILLISECOND));
-}
-
-/// K80. If a change to the packets lets this start pass, return it to the test above; that is no fix.
-#[test]
-#[should_panic(expected = "a download failed")]
-fn queued_downloads_survive_a_partition_after_which_their_reports_are_lost() {
-    assert_downloads_survive_partition(1300 * MILLISECOND);
+    (5..=19).for_each(|index| assert_downloads_survive_partition(index * 100 * MILLISECOND));
 }

@@ -21,8 +21,8 @@ const DELAY: Duration = Duration::from_secs(2);
 /// A few round trips.
 const TOLERANCE: Duration = Duration::from_millis(50);
 const LATENCY: Duration = Duration::from_millis(1);
-/// Beyond a stream's initial credit.
-const STREAM_BYTES: usize = 400_000;
+/// Far beyond a stream's initial credit, which needs no admission.
+const STREAM_BYTES: usize = 1_000_000;
 const HOST: usize = 0;
 const GIVER: usize = 1;
 const CALLER: usize = 2;
@@ -338,7 +338,7 @@ fn read_the_timings_of_an_open_stream() {
     });
 }
 
-/// The link needs 0.17 s for each transfer, so the last of 24 spends most of its time waiting for the others.
+/// The link needs 0.42 s for each transfer, so the last of 24 spends most of its time waiting for the others.
 #[test]
 fn attribute_the_wait_for_a_full_link_to_admission() {
     for (is_upload, is_stream) in [(false, true), (true, true), (true, false)] {
