@@ -1,9 +1,9 @@
 //! Outgoing calls.
 
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 
-use futures_util::FutureExt;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
@@ -16,6 +16,7 @@ use crate::operation::Operation;
 use crate::poll_slot::PollSlot;
 use crate::received_value::ReceivedValue;
 use crate::reference::{Metadata, Reference};
+use crate::timings::Timings;
 use crate::value::to_value;
 
 static INTERCEPTS_CALLS: AtomicBool = AtomicBool::new(false);
@@ -42,7 +43,11 @@ impl RemoteMethod {
         arguments: Option<&Bound<'_, PyDict>>,
     ) -> PyResult<Py<Call>> {
         let target = self.prepare_target(positional.py())?;
-        Call::create(positional.py(), target.call_dynamic(&self.name, self.convert_arguments(positional, arguments)?))
+        Call::create(
+            positional.py(),
+            &self.name,
+            target.call_dynamic(&self.name, self.convert_arguments(positional, arguments)?),
+        )
     }
 
     /// Calls a method that returns a reference. Returns the call and that reference, which is usable at once.
@@ -54,7 +59,7 @@ impl RemoteMethod {
     ) -> PyResult<(Py<Call>, Reference)> {
         let target = self.prepare_target(positional.py())?;
         let (call, result) = target.call_dynamic_pipelined(&self.name, self.convert_arguments(positional, arguments)?);
-        Ok((Call::create(positional.py(), call)?, result.into()))
+        Ok((Call::create(positional.py(), &self.name, call)?, result.into()))
     }
 }
 
@@ -92,23 +97,37 @@ impl RemoteMethod {
 pub struct Call {
     /// `None` after `detach`.
     inner: PollSlot<tercet::Call<Value>>,
+    timings: Arc<OnceLock<tercet::Timings>>,
 }
 
 impl Call {
-    fn create(py: Python<'_>, call: tercet::Call<Value>) -> PyResult<Py<Self>> {
+    fn create(py: Python<'_>, method: &str, call: tercet::Call<Value>) -> PyResult<Py<Self>> {
         let inner = PollSlot::<tercet::Call<Value>>::new(call);
-        let this = Self { inner: inner.clone() };
-        let outcome = inner.clone().poll_value(|call, context| match call {
-            Some(call) => call.poll_unpin(context).map_ok(CallResult).map_err(Error::Call),
+        let this = Self { inner: inner.clone(), timings: Arc::default() };
+        let timings = this.timings.clone();
+        let outcome = inner.clone().poll_value(move |call, context| match call {
+            Some(call) => call.poll_timed(context).map(|(result, call_timings)| {
+                timings.get_or_init(|| call_timings);
+                result.map(CallResult).map_err(Error::Call)
+            }),
             None => Poll::Ready(Err(Error::Usage("the call was detached, so its outcome is not available"))),
         });
-        let operation = Operation::new(outcome).on_cancellation(move || {
+        let mut operation = Operation::new(outcome).on_cancellation(move || {
             if let Ok(Some(call)) = inner.lock().as_deref_mut() {
                 call.abandon_wait();
             }
             // The poll of another task that still waits reverses that.
             inner.wake_waiters();
         });
+        if INTERCEPTS_CALLS.load(Ordering::Relaxed) {
+            let (method, timings) = (method.to_owned(), this.timings.clone());
+            operation = operation.on_completion(move |py| {
+                static REPORT_CALL: LazyImport = LazyImport::new();
+                let Some(&timings) = timings.get() else { return Ok(()) };
+                let report_call = REPORT_CALL.import(py, "tercet._interceptors", "report_call")?;
+                call_python(report_call, (&method, Timings(timings))).map(drop)
+            });
+        }
         Py::new(py, PyClassInitializer::from(operation).add_subclass(this))
     }
 }
@@ -136,6 +155,12 @@ impl Call {
         *inner = inner.take().map(|call| call.timeout(timeout));
         drop(inner);
         Ok(this)
+    }
+
+    /// Where the call's time went. It is None until a wait for the call has returned its result or raised its error.
+    #[getter]
+    fn timings(&self) -> Option<Timings> {
+        self.timings.get().copied().map(Timings)
     }
 
     /// Lets the call proceed and discards its outcome. Raises `NotExecutedError` if it was refused at once.

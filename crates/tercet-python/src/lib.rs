@@ -28,6 +28,7 @@ mod save;
 mod stall;
 mod stream;
 mod time_slice;
+mod timings;
 mod upstream;
 mod value;
 
@@ -57,5 +58,6 @@ mod _native {
         save::Save,
         stall::start_stall_detection,
         stream::{ByteStream, ByteWriter},
+        timings::{StreamTracker, Timings},
     };
 }

@@ -19,6 +19,7 @@ use crate::poll_slot::PollSlot;
 use crate::received_value::ReceivedValue;
 use crate::stream::{ByteStream, CONSUMED};
 use crate::time_slice::yield_if_due;
+use crate::timings::StreamTracker;
 use crate::upstream::{Upstreams, find_latest_reads, record_read};
 use crate::value::to_value;
 
@@ -178,6 +179,11 @@ impl MessageReader {
     #[getter]
     fn _is_complete(&self) -> Result<bool, Error> {
         Ok(matches!(*self.source.lock()?, Some(Source::Complete)))
+    }
+
+    /// Returns a handle that tells where the stream's time went. Call it before the stream is sent or read.
+    fn track_timings(&self) -> Result<StreamTracker, Error> {
+        self.with_frames(ByteStream::track_timings)
     }
 
     /// Discards the rest of the stream, which stops its source. A read in progress ends the iteration.

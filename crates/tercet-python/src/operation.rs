@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::future::Future;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -45,8 +46,10 @@ pub fn disable_signal_checks() {
 pub struct Operation {
     future: ProcessLocal<SharedFuture>,
     cancellation_hook: Option<Box<dyn Fn() + Send + Sync>>,
+    completion_hook: Option<(AtomicBool, CompletionHook)>,
 }
 
+type CompletionHook = Box<dyn Fn(Python<'_>) -> PyResult<()> + Send + Sync>;
 type SharedFuture = Shared<BoxFuture<'static, Result<Arc<Output>, Error>>>;
 
 impl Operation {
@@ -56,13 +59,18 @@ impl Operation {
         T: for<'py> IntoPyObject<'py> + Send + 'static,
     {
         let future = future.map(|result| result.map(Output::new)).boxed().shared();
-        Self { future: ProcessLocal::new(future), cancellation_hook: None }
+        Self { future: ProcessLocal::new(future), cancellation_hook: None, completion_hook: None }
     }
 
     /// Sets what happens when a wait is cancelled or interrupted. The operation's drop cannot replace this: a
     /// cancelled task and the exception's traceback keep the operation alive.
     pub fn on_cancellation(self, hook: impl Fn() + Send + Sync + 'static) -> Self {
         Self { cancellation_hook: Some(Box::new(hook)), ..self }
+    }
+
+    /// Sets what the first wait that finds the outcome runs. An error ends that wait, and the operation keeps its outcome.
+    pub fn on_completion(self, hook: impl Fn(Python<'_>) -> PyResult<()> + Send + Sync + 'static) -> Self {
+        Self { completion_hook: Some((AtomicBool::new(false), Box::new(hook))), ..self }
     }
 
     /// Returns an operation whose result, None, is available without an event loop.
@@ -86,14 +94,14 @@ impl Operation {
     /// Blocks the thread until the operation completes, and returns its result. Other threads run meanwhile.
     pub fn wait(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
         if let Some(result) = self.future.get()?.peek() {
-            return result.clone()?.to_python(py);
+            return self.convert_outcome(py, result.clone());
         }
         let mut future = ProcessLocal::new(self.future.get()?.clone());
         let waker = Waker::from(Arc::new(ThreadWaker(thread::current())));
         loop {
             // A signal handler may have forked.
             if let Poll::Ready(result) = future.get_mut()?.poll_unpin(&mut Context::from_waker(&waker)) {
-                return result?.to_python(py);
+                return self.convert_outcome(py, result);
             }
             let parked_at = Instant::now();
             py.detach(
@@ -128,10 +136,11 @@ impl Operation {
 impl Operation {
     /// Returns the asyncio future for which the task must wait, or raises `StopIteration` with the result.
     ///
-    /// No bytecode runs between the completion and the return, so no signal handler can raise there and lose the result.
+    /// Without a completion hook, no bytecode runs between the completion and the return, so no signal handler can raise
+    /// there and lose the result.
     pub fn resume_task<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         static GET_DRIVER: LazyImport = LazyImport::new();
-        let finish = |result: Result<Arc<Output>, Error>| Err(PyStopIteration::new_err((result?.to_python(py)?,)));
+        let finish = |result| Err(PyStopIteration::new_err((self.convert_outcome(py, result)?,)));
         if let Some(result) = self.future.get()?.clone().now_or_never() {
             return finish(result);
         }
@@ -148,6 +157,15 @@ impl Operation {
 
     pub fn cancel_wait(&self) {
         self.cancellation_hook.iter().for_each(|hook| hook());
+    }
+
+    fn convert_outcome(&self, py: Python<'_>, outcome: Result<Arc<Output>, Error>) -> PyResult<Py<PyAny>> {
+        if let Some((has_run, hook)) = &self.completion_hook
+            && !has_run.swap(true, Ordering::Relaxed)
+        {
+            hook(py)?;
+        }
+        outcome?.to_python(py)
     }
 }
 

@@ -16,6 +16,7 @@ use crate::operation::{NONE, Operation};
 use crate::poll_slot::PollSlot;
 use crate::request::Context;
 use crate::time_slice::yield_if_due;
+use crate::timings::Timings;
 
 const STATE_NAMES: [&str; 6] = ["pending", "healthy", "suspect", "draining", "failed", "broken"];
 
@@ -72,6 +73,12 @@ impl Reference {
     #[getter]
     fn reference_state(&self) -> Result<&'static str, Error> {
         Ok(to_state_name(&self.clone_inner()?.state()))
+    }
+
+    /// Where the time of the handoff or the lookup went, until the giver's earlier calls had run. It sends nothing.
+    #[getter]
+    fn handoff_timings(&self) -> Result<Timings, Error> {
+        Ok(Timings(self.clone_inner()?.handoff_timings()))
     }
 
     /// Waits until `reference_state` is one of `states`, "failed" or "broken", and returns it.

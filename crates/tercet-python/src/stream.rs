@@ -25,6 +25,7 @@ use crate::poll_slot::PollSlot;
 use crate::runtime::{ensure_runtime, spawn_task};
 use crate::save::{ReplacementFlag, Save, save_stream};
 use crate::time_slice::yield_if_due;
+use crate::timings::StreamTracker;
 use crate::upstream::{find_latest_reads, record_read};
 
 pub const CONSUMED: Error = Error::Usage("the stream was already sent, read, saved or closed");
@@ -211,6 +212,11 @@ impl ByteStream {
         let (operation, stop) = self.spawn_consumer(save, is_replaced.clone())?;
         let operation = PyClassInitializer::from(operation.on_cancellation(move || stop()));
         Py::new(py, operation.add_subclass(Save(ProcessLocal::new(is_replaced))))
+    }
+
+    /// Returns a handle that tells where the stream's time went. Call it before the stream is sent or saved.
+    pub fn track_timings(&self) -> Result<StreamTracker, Error> {
+        Ok(self.inner.lock()?.as_ref().ok_or(CONSUMED)?.track_timings().into())
     }
 
     /// Discards the rest of the stream, which stops its sender. A read fails, as does a `save` that has not yet

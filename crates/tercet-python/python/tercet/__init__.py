@@ -37,6 +37,8 @@ from tercet._native import (
     Reference,
     RemoteMethod,
     Revoker,
+    StreamTracker,
+    Timings,
     load_uri,
     save_uri,
 )
@@ -63,7 +65,9 @@ __all__ = [
     "RemoteMethod",
     "Revoker",
     "StreamError",
+    "StreamTracker",
     "TercetError",
+    "Timings",
     "load_uri",
     "method",
     "save_uri",

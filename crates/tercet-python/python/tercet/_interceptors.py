@@ -1,10 +1,11 @@
 """Hooks around calls and handlers, and the propagation of trace headers."""
 
+import logging
 from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from contextvars import ContextVar
 
-from tercet._native import Context, Request, enable_call_interception, set_builtin_interception
+from tercet._native import Context, Request, Timings, enable_call_interception, set_builtin_interception
 
 _TRACE_KEYS = ("traceparent", "tracestate")
 
@@ -13,10 +14,13 @@ trace_headers: ContextVar[dict[str, str] | None] = ContextVar("tercet_trace_head
 
 
 class Interceptor:
-    """Hooks around every call and handler of the process. Override either method, and see `set_interceptors`."""
+    """Hooks around every call and handler of the process. Override any method, and see `set_interceptors`."""
 
     def before_call(self, method: str, metadata: dict[str, str]) -> None:
         """Runs in the calling task, and can change `metadata`. An exception reaches the caller; nothing is sent."""
+
+    def after_call(self, method: str, timings: Timings) -> None:
+        """Runs in the first task that gets the call's result or error. An exception is only logged."""
 
     def around_handler(self, interface: str, method: str, context: Context) -> AbstractContextManager[object]:
         """Returns a context manager in which the handler runs.
@@ -45,6 +49,15 @@ def intercept_call(method: str, metadata: dict[str, str]) -> dict[str, str]:
     for interceptor in _interceptors:
         interceptor.before_call(method, metadata)
     return metadata
+
+
+def report_call(method: str, timings: Timings) -> None:
+    """Passes the timings of a call that has ended to the interceptors, the innermost first."""
+    for interceptor in reversed(_interceptors):
+        try:
+            interceptor.after_call(method, timings)
+        except Exception:
+            logging.getLogger("tercet").exception("after_call of %r failed", interceptor)
 
 
 def intercept_handler(interface: str, request: Request) -> AbstractContextManager[object]:
