@@ -111,6 +111,31 @@ fn catch_panic<T>(function: impl FnOnce() -> T) -> Result<T, String> {
     })
 }
 
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Profile;
+
+    /// A known issue (`journal/bugs/paths-liveness/few-connections.md`).
+    #[test]
+    #[should_panic(expected = "HandoffTimeout")]
+    fn mask_blocked_datagrams_at_a_node_with_fewer_connections_than_sessions() {
+        for seed in 0..10_000 {
+            let mut simulation = Simulation::new(seed, false);
+            let scenario = &mut simulation.world.scenario;
+            if scenario.profile == Profile::MaskedFaults && scenario.network.max_latency.as_millis() >= 40 {
+                for node in &mut scenario.nodes {
+                    (node.config.paths, node.config.max_connections) = (tercet_proto::Paths::TcpOnly, 1);
+                    node.partition_count = 8;
+                }
+                scenario.nodes[0].partition_count = 1;
+                let failure = run_simulation(&mut simulation).err().filter(|cause| cause.contains("HandoffTimeout"));
+                assert_eq!(failure, None, "seed {seed}");
+            }
+        }
+    }
+}
+
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/paused-time.md")]
 struct PausedTimeExamples;

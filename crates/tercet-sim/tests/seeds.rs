@@ -57,20 +57,6 @@ fn skip_no_call_before_its_deadline_at_a_paused_host() {
     tercet_sim::run_seed(7_061_126).unwrap();
 }
 
-/// A known issue (`journal/bugs/paths-liveness/few-connections.md`).
-#[test]
-#[should_panic(expected = "HandoffTimeout")]
-fn mask_blocked_datagrams_at_a_node_with_fewer_connections_than_sessions() {
-    tercet_sim::run_seed(11_143_961).unwrap();
-}
-
-/// A known issue (`journal/bugs/payload-memory/queued-result-of-dead-host.md`).
-#[test]
-#[should_panic(expected = "without progress")]
-fn time_out_a_result_that_waits_behind_another_from_a_dead_host() {
-    tercet_sim::run_seed(11_844_574).unwrap();
-}
-
 /// This package is optimized in every profile. See `journal/bugs/client-helpers/miscompiled-deadline.md`.
 #[test]
 fn absent_deadline_stays_absent_in_optimized_code() {

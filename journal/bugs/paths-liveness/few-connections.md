@@ -15,3 +15,5 @@ real processes.
 
 Seeds 11143961 and 11224203 fail with the same error, also with blocked datagrams and a node of one or two connections. They were not
 traced further.
+
+The test first pinned that seed, which any change to the simulator or to a packet's size moves. It now gives every node one connection, and stops at the first seed that fails.

@@ -11,3 +11,4 @@ restarts its timeout. The lease bounds the delay.
 **Fix.** Not attempted; it was found too late to be tested.
 
 **Tests.** `time_out_a_result_that_waits_behind_another_from_a_dead_host` is expected to fail.
+It first pinned that seed, and is now a directed test.

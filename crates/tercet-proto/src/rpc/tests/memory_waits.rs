@@ -174,3 +174,23 @@ fn keep_a_payload_within_the_limit_that_uses_withdrawn_credit() {
     starts_after_silence(&mut network, &mut other_account, MAX_BYTES - ARGUMENT_BYTES / 2);
     assert!(get_host_usage(&network) <= MAX_BYTES, "the host exceeds max_buffered_bytes");
 }
+
+/// A known issue (`journal/bugs/payload-memory/queued-result-of-dead-host.md`).
+#[test]
+#[should_panic(expected = "the second call has ended after")]
+fn time_out_a_result_that_waits_behind_another_from_a_dead_host() {
+    let caller_config = Config { max_buffered_bytes_per_peer: 128 * KIB, ..Config::default() };
+    let mut network = Network::with_configs([caller_config, Config::default(), Config::default()]);
+    let references = [(); 2].map(|()| network.obtain_reference(CALLER, HOST));
+    let ids = references.map(|reference| network.start_call(reference, OutgoingCall::default()));
+    network.run_for(SECOND);
+    for request in std::mem::take(&mut network.requests[HOST]) {
+        network.endpoints[HOST].request(request.id).finish(Ok(create_call(vec![0; 300 * KIB]).message));
+    }
+    // The caller learns of both results, and gets none of their bytes.
+    network.poll_endpoint(HOST);
+    network.isolated = Some(HOST);
+    network.run_for(45 * SECOND);
+    assert!(network.find_outcome(ids[0]).is_some());
+    assert!(network.find_outcome(ids[1]).is_some(), "the second call has ended after its timeout plus 15 s");
+}
