@@ -12,6 +12,9 @@ shutdown counts the calls as interrupted.
 cancelled `open`, which may then return an incomplete object. So a call without streams on whose promise calls are queued is not cancelled
 until its deadline, and gets one of 100 s if it has none.
 
+The unit test passed then, but real processes still lost the writes: a node that shuts down released both references first, which discards
+the calls. It now leaves them to the end of the session (`run_the_detached_pipeline_of_a_caller_that_has_shut_down`).
+
 **Rejected.** Cancelling it, and resolving the promise for the caller's own calls but not for its gifts: the writes would run on the incomplete object.
 
 **Limit.** If the result is hosted by a third node, only the caller could send the writes there.

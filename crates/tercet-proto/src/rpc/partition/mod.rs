@@ -229,7 +229,10 @@ impl Partition {
         let reference = &self.tables.references[id];
         // No timer runs after the node has closed, so nothing may be left to one.
         let is_closed = self.tables.phase == Phase::Closed;
-        if is_closed && (reference.error().is_none() || reference.calls.sent().next().is_some()) {
+        if is_closed && self.tables.has_sent_pipeline(id) {
+            // A release would discard those calls. The end of the session, which follows, breaks the reference.
+            return;
+        } else if is_closed && (reference.error().is_none() || reference.calls.sent().next().is_some()) {
             return self.break_reference(id, ReferenceError::Session(SessionError::LocalShutdown), Evidence::None);
         } else if is_closed && matches!(reference.state, State::Failing(_)) {
             return self.tables.fail_reference(id, ReferenceError::Session(SessionError::LocalShutdown), Time::MAX);

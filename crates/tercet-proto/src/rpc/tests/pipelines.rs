@@ -249,3 +249,15 @@ fn break_a_retained_promise_once_its_call_ends_without_a_reference_or_is_cancell
         assert!(matches!(network.endpoints[CALLER].reference(promise).poll_ready(), Poll::Ready(Err(_))), "{index}");
     }
 }
+
+#[test]
+fn run_the_detached_pipeline_of_a_caller_that_has_shut_down() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    detach_pipeline(&mut network, reference, None, 3);
+    let creation = network.take_request(HOST).unwrap();
+    network.endpoints[CALLER].close();
+    network.run_for(SECOND);
+    network.return_new_object(HOST, &creation);
+    assert_eq!(list_payloads(&mut network, HOST), [0, 1, 2]);
+}

@@ -83,6 +83,15 @@ impl Tables {
         self.calls.entries[id].promise.take()
     }
 
+    /// Whether another node has calls on `reference` as a promise, or on the promise of one of its calls.
+    pub fn has_sent_pipeline(&self, reference: ReferenceId) -> bool {
+        let has_calls = |promise: ReferenceId| {
+            self.references[promise].is_promise() && self.references[promise].calls.sent().next().is_some()
+        };
+        let promises = self.references[reference].calls.sent().filter_map(|id| self.calls[id].promise);
+        !self.references[reference].is_local() && promises.chain([reference]).any(has_calls)
+    }
+
     /// Whether any call that was sent may have run or may still run.
     pub fn may_any_run(&self, reference: ReferenceId, evidence: Evidence) -> bool {
         self.references[reference].calls.sent().any(|id| self.calls[id].may_run(evidence))

@@ -284,7 +284,10 @@ fn remove_import(context: &mut Context, number: ReferenceNumber, mut import: Imp
     context.imports.unconfirmed_count -= u32::from(import.is_unconfirmed);
     context.imports.credit.release_all(&mut import);
     issuer::announce_revokers(context);
-    context.send(&ExportFrame::Release { reference: number, certificates: import.certificates });
+    // A closing link would still deliver it, and the host would then discard calls that outlast the session.
+    if !context.peer.is_ended() {
+        context.send(&ExportFrame::Release { reference: number, certificates: import.certificates });
+    }
 }
 
 /// Leaves reference `id` without a capability or a route, which may be in another session.
