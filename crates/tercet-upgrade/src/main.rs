@@ -1,4 +1,5 @@
-//! Usage: tercet-upgrade INDEX ADDRESS. Prints its release and the URI of its `Peer`, and drains when its input closes.
+//! Usage: tercet-upgrade INDEX ADDRESS. Prints its release and the URIs of its `Peer` and its administration, and
+//! drains when its input closes.
 
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ async fn main() -> anyhow::Result<()> {
     let config = Config { session_linger: Duration::from_millis(200), ..Config::default() };
     let node = Node::builder().key(NodeKey::from_bytes([index; 32])).listen(address).config(config).start().await?;
     let uri = node.publish("peer", &PeerRef::new(&node, PeerServer::default()))?;
-    println!("{}\n{}", env!("CARGO_PKG_VERSION"), uri.expose());
+    println!("{}\n{}\n{}", env!("CARGO_PKG_VERSION"), uri.expose(), node.publish_administration("admin")?.expose());
     tokio::task::spawn_blocking(|| std::io::copy(&mut std::io::stdin(), &mut std::io::sink())).await??;
     node.shutdown().await;
     Ok(())

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::{join_all, try_join_all};
-use tercet::{Config, Node, Uri};
+use tercet::{AdministrationRef, Config, Node, TimingPhase, TimingTotals, Uri};
 use tercet_upgrade::{PeerRef, Scenario};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
@@ -19,6 +19,7 @@ enum Release {
 struct Process {
     index: u8,
     uri: Uri,
+    administration_uri: Uri,
     child: Child,
 }
 
@@ -34,7 +35,8 @@ impl Process {
         let mut lines = BufReader::new(child.stdout.take().context("the node has no output")?).lines();
         let version = lines.next_line().await?.context("the node printed no version")?;
         ensure!((version == env!("CARGO_PKG_VERSION")) == (release == Release::Current), "{release:?} is {version}");
-        Ok(Self { index, uri: lines.next_line().await?.context("the node printed no URI")?.parse()?, child })
+        let mut read_uri = async || anyhow::Ok(lines.next_line().await?.context("the node printed no URI")?.parse()?);
+        Ok(Self { index, uri: read_uri().await?, administration_uri: read_uri().await?, child })
     }
 
     /// Each node has a loopback address of its own, so that no other socket takes its port during a restart.
@@ -148,4 +150,18 @@ async fn upgrade_and_roll_back_each_node_after_a_shutdown() -> Result<()> {
 #[ignore = "needs the previous release; run scripts/check-upgrade"]
 async fn upgrade_and_roll_back_each_node_after_a_kill() -> Result<()> {
     upgrade_and_roll_back(9, true).await
+}
+
+/// These are the calls of `tercet top`.
+#[tokio::test]
+#[ignore = "needs the previous release; run scripts/check-upgrade"]
+async fn monitor_a_node_of_the_previous_release() -> Result<()> {
+    let (process, node) = (Process::start(Release::Previous, 1, "127.0.0.1:0").await?, Node::builder().start().await?);
+    let administration: AdministrationRef = node.connect(&process.administration_uri).await?;
+    let (statistics, timings) = administration.statistics().timed().await;
+    assert_eq!(statistics?.counters.timings, TimingTotals::default());
+    assert!(!timings.get(TimingPhase::Unknown).is_zero() && timings.get(TimingPhase::Network).is_zero(), "{timings}");
+    assert_eq!(administration.peers().await?[0].node_id, node.id());
+    assert_eq!((node.peers()[0].release.as_str(), node.peers()[0].features.len()), ("0.3.0", 0));
+    Ok(())
 }
