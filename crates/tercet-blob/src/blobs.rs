@@ -11,9 +11,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tercet::{Node, Uri};
 use tokio::task::AbortHandle;
+use tokio_util::sync::CancellationToken;
 
 use crate::content::Content;
-use crate::error::add_path;
 use crate::fetch::Origin;
 use crate::host::HostedBlob;
 use crate::mesh::{Member, Uploader};
@@ -53,13 +53,9 @@ impl Blobs {
     ///
     /// The file stays open, so it may be renamed, replaced or removed. If it is modified, fetches of the changed ranges fail.
     pub async fn host_file(&self, path: impl AsRef<Path>) -> Result<BlobRef, BlobError> {
-        let path = path.as_ref().to_owned();
-        let (storage, length) = run_blocking(move || open_file(&path).map_err(|error| add_path(error, &path))).await?;
-        let blob = self.host_storage(storage.clone(), length).await?;
-        if run_blocking(move || Ok::<_, io::Error>(storage.may_have_changed())).await? {
-            return Err(io::Error::other("the file was modified while it was hashed").into());
-        }
-        Ok(blob)
+        let (path, owned_path) = (path.as_ref(), path.as_ref().to_owned());
+        let result = run_cancellable(move |cancellation| hash_file(&owned_path, cancellation)).await;
+        Ok(self.host_content(result.map_err(|error| error.add_path(path))?))
     }
 
     /// Hashes `bytes`, and hosts them for as long as a reference exists.
@@ -72,7 +68,7 @@ impl Blobs {
     /// Hashes the first `length` bytes of `storage`, and hosts them for as long as a reference exists.
     pub async fn host_storage(&self, storage: Arc<dyn Storage>, length: u64) -> Result<BlobRef, BlobError> {
         let content = run_cancellable(move |cancellation| Content::from_storage(storage, length, cancellation)).await?;
-        Ok(BlobRef::new(&self.node, HostedBlob::new(content, self.shared.traffic.clone(), self.config())))
+        Ok(self.host_content(content))
     }
 
     /// Prepares a fetch of `blob`, which this node must hold. It fails if the host is lost and no peer has the rest.
@@ -103,6 +99,10 @@ impl Blobs {
     /// Returns the node.
     pub fn node(&self) -> &Node {
         &self.node
+    }
+
+    fn host_content(&self, content: Content) -> BlobRef {
+        BlobRef::new(&self.node, HostedBlob::new(content, self.traffic().clone(), self.config()))
     }
 
     pub(crate) fn traffic(&self) -> &Arc<Traffic> {
@@ -153,14 +153,18 @@ impl Blobs {
     }
 }
 
-fn open_file(path: &Path) -> io::Result<(Arc<FileStorage>, u64)> {
+fn hash_file(path: &Path, cancellation: &CancellationToken) -> Result<Content, BlobError> {
     // Without `O_NONBLOCK`, opening a named pipe waits for a writer.
     let file = File::options().read(true).custom_flags(rustix::fs::OFlags::NONBLOCK.bits() as i32).open(path)?;
-    let storage = FileStorage::new(file, 0);
+    let storage = Arc::new(FileStorage::new(file, 0));
     storage.record_modification_time()?;
     let metadata = storage.file().metadata()?;
     if !metadata.is_file() {
-        return Err(io::Error::new(ErrorKind::InvalidInput, "not a regular file"));
+        return Err(io::Error::new(ErrorKind::InvalidInput, "not a regular file").into());
     }
-    Ok((Arc::new(storage), metadata.len()))
+    let result = Content::from_storage(storage.clone(), metadata.len(), cancellation);
+    if storage.may_have_changed() {
+        return Err(io::Error::other("the file was modified while it was hashed").into());
+    }
+    result
 }

@@ -50,6 +50,16 @@ pub enum BlobError {
     Superseded,
 }
 
+impl BlobError {
+    /// Names the file of a local error.
+    pub(crate) fn add_path(self, path: &Path) -> Self {
+        match self {
+            Self::Io(error) => Self::Io(add_path(error, path)),
+            error => error,
+        }
+    }
+}
+
 /// A text is not a valid [`BlobHash`] or [`Location`](crate::Location).
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]

@@ -7,12 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use scopeguard::ScopeGuard;
-use tercet::{ByteStream, Reconnecting, Uri};
+use tercet::{ByteStream, Reconnecting, ReferenceError, SessionError, Uri};
 use tokio::io::AsyncReadExt;
 use tokio::time::Instant;
 
 use crate::content::{Content, create_tree_storage};
-use crate::error::{add_path, flatten_result};
 use crate::layout::{Layout, MAX_BLOB_BYTES};
 use crate::mesh::{Member, download_pieces};
 use crate::partial::PartialFile;
@@ -40,6 +39,8 @@ pub struct Fetch {
     expected_hash: Option<BlobHash>,
     max_length: Option<u64>,
     reconnect_timeout: Duration,
+    /// The latest report of progress.
+    verified_bytes: Option<u64>,
     #[debug(skip)]
     progress_callback: Box<dyn FnMut(Progress) + Send>,
 }
@@ -70,7 +71,15 @@ enum Body {
 impl Fetch {
     pub(crate) fn new(blobs: Blobs, origin: Origin) -> Self {
         let (reconnect_timeout, progress_callback) = (DEFAULT_RECONNECT_TIMEOUT, Box::new(|_| ()));
-        Self { blobs, origin, expected_hash: None, max_length: None, reconnect_timeout, progress_callback }
+        Self {
+            blobs,
+            origin,
+            expected_hash: None,
+            max_length: None,
+            reconnect_timeout,
+            verified_bytes: None,
+            progress_callback,
+        }
     }
 
     /// Refuses a blob with another hash. Without it, the fetch trusts the hash that the blob's host announces.
@@ -106,10 +115,7 @@ impl Fetch {
             }
             (description, Body::Pieces(blob, source)) => (description, (blob, source)),
         };
-        self.save_pieces(description, host, path).await.map(|()| description).map_err(|error| match error {
-            BlobError::Io(error) => BlobError::Io(add_path(error, path)),
-            error => error,
-        })
+        self.save_pieces(description, host, path).await.map(|()| description).map_err(|error| error.add_path(path))
     }
 
     /// Returns the blob's content.
@@ -139,7 +145,7 @@ impl Fetch {
             Origin::Reference(blob) => blob.clone(),
             Origin::Uri(uri) => self.blobs.node().connect(uri).await?,
         };
-        let OpenedBlob { description, content, source } = flatten_result(blob.open().cancel_on_drop().await)?;
+        let OpenedBlob { description, content, source } = blob.open().cancel_on_drop().await?;
         let Description { hash, length } = description;
         let max_length = self.max_length.unwrap_or(default_max_length).min(MAX_BLOB_BYTES);
         if length > max_length {
@@ -180,18 +186,17 @@ impl Fetch {
             blobs.schedule_expiry(file.destination_directory());
         });
         let result = self.complete_file(description, host, &file).await;
-        // What a host with invalid data has left is useless, and a full disk needs the space.
-        let is_discarded = match &result {
-            Err(BlobError::Io(error)) => matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded),
-            result => matches!(result, Err(BlobError::InvalidData(_))),
+        let Err(error) = result else {
+            ScopeGuard::into_inner(file);
+            return Ok(());
         };
-        if result.is_ok() || is_discarded {
+        // A full disk needs the space back.
+        let is_disk_full = matches!(&error, BlobError::Io(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded));
+        if is_disk_full || self.verified_bytes == Some(0) || matches!(error, BlobError::InvalidData(_)) {
             let file = ScopeGuard::into_inner(file);
-            if is_discarded {
-                _ = tokio::task::spawn_blocking(move || file.remove()).await;
-            }
+            _ = tokio::task::spawn_blocking(move || file.remove()).await;
         }
-        result
+        Err(error)
     }
 
     async fn complete_file(
@@ -233,9 +238,9 @@ impl Fetch {
         mut host: (BlobRef, SourceRef),
         has_waiter: impl Fn() -> bool,
     ) -> Result<Member, BlobError> {
-        let Self { blobs, origin, reconnect_timeout, progress_callback, .. } = self;
+        let Self { blobs, origin, reconnect_timeout, verified_bytes: reported_bytes, progress_callback, .. } = self;
         let mut member = blobs.create_member(content);
-        let (layout, mut reported_bytes, mut last_progress_at) = (content.layout(), None, Instant::now());
+        let (layout, mut last_progress_at) = (content.layout(), Instant::now());
         loop {
             let report_progress = |pieces: &PieceSet| {
                 let verified_bytes = layout.count_bytes(pieces);
@@ -254,12 +259,21 @@ impl Fetch {
                     Origin::Uri(uri),
                 ) => {
                     let remaining = reconnect_timeout.saturating_sub(last_progress_at.elapsed());
-                    let reopened = tokio::time::timeout(remaining, reopen_blob(blobs, uri, content.description()));
-                    host = reopened.await.unwrap_or(Err(error))?;
+                    host = tokio::select! {
+                        result = reopen_blob(blobs, uri, content.description()) => result?,
+                        () = tokio::time::sleep(remaining) => return Err(error),
+                        () = wait_for_waiter(&has_waiter) => return Err(BlobError::Superseded),
+                    };
                 }
                 (Err(error), _) => return Err(error),
             }
         }
+    }
+}
+
+async fn wait_for_waiter(has_waiter: impl Fn() -> bool) {
+    while !has_waiter() {
+        tokio::time::sleep(RECONNECT_DELAY).await;
     }
 }
 
@@ -268,9 +282,8 @@ async fn reopen_blob(blobs: &Blobs, uri: &Uri, expected: Description) -> Result<
     let mut connection = Reconnecting::<BlobRef>::new(blobs.node(), uri.clone());
     loop {
         tokio::time::sleep(RECONNECT_DELAY).await;
-        let stopped = BlobError::Reference(tercet::ReferenceError::Session(tercet::SessionError::LocalShutdown));
-        let blob = connection.next_reference().await.ok_or(stopped)?;
-        match flatten_result(blob.open().cancel_on_drop().await) {
+        let blob = connection.next_reference().await.ok_or(ReferenceError::Session(SessionError::LocalShutdown))?;
+        match blob.open().cancel_on_drop().await {
             Ok(OpenedBlob { description, source: Some(source), .. }) if description == expected => {
                 return Ok((blob, source));
             }

@@ -3,11 +3,12 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures_util::stream;
 use parking_lot::Mutex;
-use tercet::{ByteStream, Context, Grant, Node, ReferenceState, Remote};
+use tercet::{ByteStream, Context, Grant, ReferenceState, Remote};
 
 use crate::content::Content;
-use crate::mesh::{Link, SourceObject, Tracker, Uploader};
+use crate::mesh::{Link, Role, SourceObject, Tracker, Uploader};
 use crate::protocol::{
     Blob, Introduction, Joined, MAX_INLINE_BYTES, MAX_PEERS, Membership, MembershipRef, OpenedBlob, SourceRef,
 };
@@ -37,8 +38,9 @@ impl HostedBlob {
     }
 
     /// It is returned through the caller's gift, so it ends with that gift.
-    fn create_source(&self, node: &Node) -> SourceRef {
-        SourceRef::new(node, SourceObject { uploader: self.uploader.clone(), greetings: None })
+    fn create_source(&self, context: &Context) -> SourceRef {
+        let role = Role::Host { recipient: context.caller() };
+        SourceRef::new(context.node(), SourceObject { uploader: self.uploader.clone(), role })
     }
 }
 
@@ -47,14 +49,19 @@ impl Blob for HostedBlob {
         self.content.description()
     }
 
-    async fn open(&self, context: Context) -> Result<OpenedBlob, String> {
+    async fn open(&self, context: Context) -> OpenedBlob {
         let description = self.content.description();
         if description.length > MAX_INLINE_BYTES {
-            return Ok(OpenedBlob { description, content: None, source: Some(self.create_source(context.node())) });
+            return OpenedBlob { description, content: None, source: Some(self.create_source(&context)) };
         }
-        let bytes = self.content.clone().run_job(Content::read_to_end).await.map_err(|error| error.to_string())?;
-        self.traffic.statistics.lock().sent_bytes += description.length;
-        Ok(OpenedBlob { description, content: Some(ByteStream::from(bytes)), source: None })
+        // It is read only when its bytes can leave.
+        let (content, traffic) = (self.content.clone(), self.traffic.clone());
+        let stream = ByteStream::from_stream(stream::once(async move {
+            let bytes = content.run_job(Content::read_to_end).await?;
+            traffic.statistics.lock().sent_bytes += description.length;
+            Ok(bytes.into())
+        }));
+        OpenedBlob { description, content: Some(stream.with_length(description.length)), source: None }
     }
 
     async fn join(&self, context: Context, location: Location, source: Option<SourceRef>) -> Result<Joined, String> {

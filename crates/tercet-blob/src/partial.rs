@@ -150,7 +150,7 @@ impl Paths {
 /// Removes the partial files of this user's interrupted fetches into `directory` that have not changed for `lifetime`, and
 /// returns the number of fetches whose files remain. It blocks.
 ///
-/// Every fetch into a directory does this with [`partial_file_lifetime`](crate::BlobConfig::partial_file_lifetime), and so does
+/// Every fetch of more than 256 KiB into a directory does this with [`partial_file_lifetime`](crate::BlobConfig::partial_file_lifetime), and so does
 /// a process whose fetch has been interrupted for that long.
 pub fn remove_expired_partial_files(directory: impl AsRef<Path>, lifetime: Duration) -> io::Result<usize> {
     let directory = get_partial_directory(directory.as_ref());

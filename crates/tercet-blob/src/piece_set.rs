@@ -35,11 +35,6 @@ impl PieceSet {
         self.as_slice().iter().flat_map(|word| word.to_le_bytes()).take(self.len().div_ceil(8)).collect()
     }
 
-    pub fn with(mut self, other: &Self) -> Self {
-        self.union_with(other);
-        self
-    }
-
     pub fn without(mut self, other: &Self) -> Self {
         self.difference_with(other);
         self

@@ -24,7 +24,7 @@ pub trait Blob {
     /// Returns the hash and the length.
     async fn get_description(&self) -> Description;
     /// Starts a fetch.
-    async fn open(&self, context: Context) -> Result<OpenedBlob, String>;
+    async fn open(&self, context: Context) -> OpenedBlob;
     /// Introduces the caller to other recipients, and `source`, which the caller must host, to later ones.
     async fn join(&self, context: Context, location: Location, source: Option<SourceRef>) -> Result<Joined, String>;
 }

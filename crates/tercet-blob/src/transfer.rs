@@ -90,15 +90,19 @@ impl Sender {
 
 /// Verifies and stores the stream of one read.
 pub(crate) struct Receiver {
-    pub content: Arc<Content>,
-    pub traffic: Arc<Traffic>,
+    content: Arc<Content>,
+    traffic: Arc<Traffic>,
     /// `None` for the blob's host.
-    pub shared_depth: Option<u8>,
+    shared_depth: Option<u8>,
     /// Since when the receiver has been waiting for its sender. `None` while it is busy itself.
     pub waiting_since: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Receiver {
+    pub fn new(content: Arc<Content>, traffic: Arc<Traffic>, shared_depth: Option<u8>) -> Self {
+        Self { content, traffic, shared_depth, waiting_since: Arc::new(Mutex::new(Some(Instant::now()))) }
+    }
+
     /// Adds each piece to the content as soon as it is whole. Bytes beyond the last segment are never read.
     pub async fn receive_pieces(&self, mut stream: ByteStream, pieces: &PieceSet) -> Result<(), BlobError> {
         let layout = self.content.layout();

@@ -8,7 +8,7 @@ use tercet::{Grant, Node, ReferenceState, Remote};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::uploader::{SourceObject, Uploader};
+use super::uploader::{Role, SourceObject, Uploader};
 use crate::error::flatten_result;
 use crate::protocol::{BlobRef, Introduction, MAX_PEERS, MembershipRef, SourceRef};
 use crate::{BlobError, Location};
@@ -35,7 +35,7 @@ pub(super) struct Registration {
 impl Member {
     pub fn new(node: &Node, location: Location, uploader: Arc<Uploader>, is_serving: bool) -> Self {
         let (sender, greetings) = mpsc::channel(MAX_PEERS);
-        let object = SourceObject { uploader: uploader.clone(), greetings: Some(sender) };
+        let object = SourceObject { uploader: uploader.clone(), role: Role::Member { greetings: sender } };
         let source = is_serving.then(|| SourceRef::new(node, object));
         let is_listening = !node.addresses().is_empty();
         let registration = Registration { location, source, is_listening, membership: Mutex::default() };

@@ -19,7 +19,7 @@ const MIN_WINDOW_SIZE: usize = 4;
 const OFFERS_PER_WINDOW: usize = 8;
 /// With the number of reads for each source, this bounds what an interrupted transfer repeats.
 const MAX_OFFER_BYTES: u64 = 16 << 20;
-/// A caller with an overdue offer gets no other one for this long.
+/// A caller with an overdue offer gets no other one for this long, unless it is the only one.
 const OVERDUE_PENALTY: Duration = Duration::from_secs(2);
 /// Waiting requests, and separately open offers, of one node, which can run several fetches of the blob.
 const MAX_ENTRIES_PER_CALLER: usize = 16;
@@ -137,6 +137,9 @@ impl OfferQueue {
     fn find_next_request(&self, now: Instant, available: &PieceSet) -> Option<usize> {
         let penalized_ages = self.window.overdue_age()..self.window.overdue_age() + OVERDUE_PENALTY;
         let is_penalized = |caller| {
+            if self.requests.iter().all(|request| request.caller == caller) && self.min_latencies.len() <= 1 {
+                return false;
+            }
             let mut offers = self.offers.iter().filter(|offer| offer.caller == caller);
             offers.any(|offer| penalized_ages.contains(&(now - offer.flight.started_at)))
         };

@@ -101,6 +101,10 @@ impl Picker {
         self.sources.values().any(|other| other.shared_depth > self.sources[&key].shared_depth)
     }
 
+    pub fn has_any_piece(&self, key: SourceKey, pieces: &PieceSet) -> bool {
+        !self.sources[&key].available.is_disjoint(pieces)
+    }
+
     /// A piece counts as old once a source has had it for two calls of this.
     pub fn age_pieces(&mut self) {
         for source in self.sources.values_mut() {

@@ -15,7 +15,7 @@ const LINK_COUNT: usize = 6;
 /// The fewest links that a gateway gets to other groups.
 const MIN_OUTWARD_LINK_COUNT: usize = 3;
 /// Further members of one node fetch, but are not introduced to later ones, so one node cannot fill the table.
-const MAX_SOURCES_PER_NODE: usize = 2;
+pub(super) const MAX_SOURCES_PER_NODE: usize = 2;
 const SAMPLES_PER_LINK: usize = 8;
 
 /// `S` is a member's source.

@@ -174,13 +174,29 @@ impl State {
 
 pub(crate) struct SourceObject {
     pub uploader: Arc<Uploader>,
-    /// Passes greetings to the fetch, and tells it by closing that no node holds the source. `None` at the blob's host.
-    pub greetings: Option<mpsc::Sender<Introduction>>,
+    pub role: Role,
+}
+
+pub(crate) enum Role {
+    /// The blob's host has one source for each fetch.
+    Host { recipient: NodeId },
+    /// The channel passes greetings to the fetch, and tells it by closing that no node holds the source.
+    Member { greetings: mpsc::Sender<Introduction> },
+}
+
+impl Drop for SourceObject {
+    fn drop(&mut self) {
+        if let Role::Host { recipient } = self.role {
+            let mut state = self.uploader.state.lock();
+            state.callers.remove(&recipient);
+            state.queue.remove_caller(recipient);
+        }
+    }
 }
 
 impl Source for SourceObject {
     async fn greet(&self, context: Context, introduction: Introduction) {
-        if let (Some(greetings), true) = (&self.greetings, introduction.node_id == context.caller()) {
+        if let (Role::Member { greetings }, true) = (&self.role, introduction.node_id == context.caller()) {
             _ = greetings.try_send(introduction);
         }
     }

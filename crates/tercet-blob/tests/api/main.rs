@@ -1,5 +1,8 @@
 //! The public API, on real sockets.
 
+mod authority;
+mod bad_input;
 mod mesh;
+mod resumption;
 mod single_recipient;
 mod support;

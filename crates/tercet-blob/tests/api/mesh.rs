@@ -1,8 +1,11 @@
 //! Recipients that serve one another.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use tercet_blob::{BlobConfig, Misbehavior};
+use tercet::Node;
+use tercet_blob::{BlobConfig, BlobRef, Blobs, Misbehavior};
 
 use crate::support::*;
 
@@ -30,5 +33,66 @@ async fn corrupt_and_silent_peers_are_replaced() -> Result<()> {
     let recipient = start_node().await?;
     assert!(fetch_gift(&blob, &recipient).await? == content);
     assert_eq!(recipient.statistics().corrupt_source_count, 2);
+    Ok(())
+}
+
+/// Returns `count` nodes with `config` that have fetched `blob`.
+async fn start_seeds(blob: &BlobRef, count: usize, config: BlobConfig) -> Result<Vec<Blobs>> {
+    let mut seeds = Vec::new();
+    for index in 0..count {
+        seeds.push(start_node_with(config.clone()).await?);
+        fetch_gift(blob, &seeds[index]).await?;
+    }
+    Ok(seeds)
+}
+
+#[tokio::test]
+async fn late_recipient_needs_no_byte_from_the_host() -> Result<()> {
+    let (host, content) = (start_node().await?, create_content(0, 2 * MIB));
+    let (blob, _gate) = GatedStorage::host(&host, &content, content.len()).await?;
+    let _seeds = start_seeds(&blob, 1, BlobConfig::default()).await?;
+    for recipient in [start_node().await?, Blobs::new(&Node::builder().start().await?, BlobConfig::default())] {
+        assert!(fetch_gift(&blob, &recipient).await? == content);
+        assert_eq!(recipient.statistics().received_bytes_from_hosts, 0);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn fetch_outlives_its_host_while_peers_deliver() -> Result<()> {
+    let (host, directory, content) = (start_node().await?, tempfile::tempdir()?, create_content(0, 4 * MIB));
+    let (blob, _gate) = GatedStorage::host(&host, &content, content.len()).await?;
+    let _seeds =
+        start_seeds(&blob, 1, BlobConfig { max_upload_rate: Some(4_000_000), ..BlobConfig::default() }).await?;
+    let (recipient, path) = (start_node().await?, directory.path().join("blob"));
+    let save = RunningSave::start(recipient.fetch(&give_blob(&blob, &recipient).await?), &path);
+    save.wait_for_bytes(1).await?;
+    host.node().shutdown_within(Duration::ZERO).await;
+    save.join().await??;
+    assert!(std::fs::read(&path)? == content);
+    Ok(())
+}
+
+#[tokio::test]
+async fn upload_limit_holds_while_sources_are_renewed() -> Result<()> {
+    let host = start_node_with(BlobConfig { source_lifetime: Duration::from_secs(1), ..BlobConfig::default() }).await?;
+    let content = create_content(0, 3 * MIB);
+    let (blob, _gate) = GatedStorage::host(&host, &content, content.len()).await?;
+    let config = BlobConfig { max_upload_rate: Some(MIB as u64), ..BlobConfig::default() };
+    let (_seeds, start) = (start_seeds(&blob, 1, config).await?, Instant::now());
+    assert!(fetch_gift(&blob, &start_node().await?).await? == content);
+    assert!(start.elapsed() > Duration::from_millis(2900), "elapsed={:?}", start.elapsed());
+    Ok(())
+}
+
+#[tokio::test]
+async fn more_recipients_than_the_host_admits_succeed_without_uploading() -> Result<()> {
+    let (host, content) = (start_node().await?, create_content(0, MIB / 2));
+    let blob = host.host_bytes(content.clone()).await?;
+    let config = BlobConfig { max_upload_rate: Some(0), ..BlobConfig::default() };
+    let recipients = try_join_all((0..60).map(|_| start_node_with(config.clone()))).await?;
+    let copies = try_join_all(recipients.iter().map(|recipient| fetch_gift(&blob, recipient))).await?;
+    assert!(copies.iter().all(|copy| *copy == content));
+    assert!(recipients.iter().all(|recipient| recipient.statistics().sent_bytes == 0));
     Ok(())
 }

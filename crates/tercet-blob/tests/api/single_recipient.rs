@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tercet_blob::{BlobError, BlobHash};
+use tercet::Node;
+use tercet_blob::{BlobConfig, BlobError, BlobHash, BlobRef, Blobs};
 
 use crate::support::*;
 
@@ -54,5 +55,34 @@ async fn unexpected_hash_and_excess_length_are_refused_before_any_piece() -> Res
     assert_eq!(host.statistics().sent_bytes, 0);
     let fetch = recipient.fetch(&blob).expect_hash(BlobHash::compute(&content)).max_length(MIB as u64);
     assert!(fetch.to_bytes().await? == content);
+    Ok(())
+}
+
+#[tokio::test]
+async fn small_blob_takes_one_call() -> Result<()> {
+    let (host, recipient) = (start_node().await?, start_node().await?);
+    fetch_gift(&host.host_bytes(create_content(0, 100_000)).await?, &recipient).await?;
+    assert_eq!(recipient.node().statistics().counters.calls_completed, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn node_that_does_not_listen_uploads_a_blob() -> Result<()> {
+    #[tercet::interface]
+    trait Store {
+        async fn put(&self, blob: BlobRef) -> Option<BlobHash>;
+    }
+
+    impl Store for Blobs {
+        async fn put(&self, blob: BlobRef) -> Option<BlobHash> {
+            Some(BlobHash::compute(&self.fetch(&blob).to_bytes().await.ok()?))
+        }
+    }
+
+    let (server, content) = (start_node().await?, create_content(0, 2 * MIB));
+    let uri = server.node().publish("store", &StoreRef::new(server.node(), server.clone()))?;
+    let client = Blobs::new(&Node::builder().start().await?, BlobConfig::default());
+    let store: StoreRef = client.node().connect(&uri).await?;
+    assert_eq!(store.put(client.host_bytes(content.clone()).await?).await?, Some(BlobHash::compute(&content)));
     Ok(())
 }

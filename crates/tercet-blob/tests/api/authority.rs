@@ -1,0 +1,118 @@
+//! Who reaches a copy, and for how long.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use tercet::{ReferenceError, Remote};
+use tercet_blob::protocol::{Joined, MAX_PEERS, SourceRef};
+use tercet_blob::{BlobConfig, BlobError, BlobRef, Blobs, Location};
+
+use crate::support::*;
+
+async fn join_blob(gift: &BlobRef, source: Option<SourceRef>) -> Result<Joined> {
+    gift.join(Location::default(), source).await?.map_err(|message| anyhow!(message))
+}
+
+/// Reads the first of eight pieces.
+async fn read_first_piece(source: &SourceRef) -> Result<u64> {
+    let mut stream = source.read(vec![1].into(), None).await?.map_err(|message| anyhow!(message))?;
+    Ok(tokio::io::copy_buf(&mut stream, &mut tokio::io::sink()).await?)
+}
+
+/// Returns a host, its blob of eight pieces, and a recipient that serves it.
+async fn start_seeded_blob(config: BlobConfig) -> Result<(Blobs, BlobRef, Blobs)> {
+    let (host, seed) = (start_node_with(config).await?, start_node().await?);
+    let blob = host.host_bytes(create_content(0, MIB)).await?;
+    fetch_gift(&blob, &seed).await?;
+    Ok((host, blob, seed))
+}
+
+#[tokio::test]
+async fn revocation_ends_access_to_the_host_at_once_and_to_peers_within_one_lifetime() -> Result<()> {
+    let config = BlobConfig { source_lifetime: Duration::from_secs(3), ..BlobConfig::default() };
+    let ((_host, blob, _seed), holder) = (start_seeded_blob(config).await?, start_node().await?);
+    let (revocable, revoker) = blob.revocable();
+    let gift = give_blob(&revocable, &holder).await?;
+    let host_source = gift.open().await?.source.context("no source")?;
+    let Joined { membership, introductions, .. } = join_blob(&gift, None).await?;
+    let peer = introductions.first().context("no peer")?;
+    read_first_piece(&peer.source).await?;
+    read_first_piece(&host_source).await?;
+
+    revoker.revoke().await?;
+    assert!(read_first_piece(&host_source).await.is_err());
+    assert!(membership.introduce(vec![peer.member_id], 1).await.is_err());
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(read_first_piece(&peer.source).await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn revocation_fails_a_running_fetch() -> Result<()> {
+    let (recipient, directory) = (start_node().await?, tempfile::tempdir()?);
+    let (blob, _gate) = GatedStorage::host(&start_node().await?, &create_content(0, 4 * MIB), 2 * MIB).await?;
+    let (revocable, revoker) = blob.revocable();
+    let gift = give_blob(&revocable, &recipient).await?;
+    let save = RunningSave::start(recipient.fetch(&gift), &directory.path().join("blob"));
+    save.wait_for_bytes(1).await?;
+    revoker.revoke().await?;
+    let result = save.join().await?;
+    assert!(matches!(result, Err(BlobError::Reference(ReferenceError::Revoked))), "{result:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn introduced_source_cannot_be_passed_on_or_registered_by_another_node() -> Result<()> {
+    let (_host, blob, _seed) = start_seeded_blob(BlobConfig::default()).await?;
+    let (holder, stranger) = (start_node().await?, start_node().await?);
+    let gift = give_blob(&blob, &holder).await?;
+    let source = join_blob(&gift, None).await?.introductions.pop().context("no peer")?.source;
+    if let Ok(certificate) = source.issue_certificate(stranger.node().id()).await {
+        assert!(read_first_piece(&stranger.node().redeem(certificate)).await.is_err());
+    }
+    assert!(join_blob(&gift, Some(source)).await.is_err());
+    let error =
+        join_blob(&gift, gift.open().await?.source).await.err().context("the host's own source was accepted")?;
+    assert_eq!(error.to_string(), "`source` is not hosted by the caller");
+    Ok(())
+}
+
+#[tokio::test]
+async fn recipients_of_equal_content_in_another_blob_are_not_introduced() -> Result<()> {
+    let (host, _blob, seed) = start_seeded_blob(BlobConfig::default()).await?;
+    let other_blob = host.host_bytes(create_content(0, MIB)).await?;
+    fetch_gift(&other_blob, &start_node().await?).await?;
+    assert_eq!(seed.statistics().sent_bytes, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn host_forgets_a_recipient_that_stops_serving() -> Result<()> {
+    let (host, blob, seed) = start_seeded_blob(BlobConfig::default()).await?;
+    wait_until(|| host.node().statistics().object_count == 2).await?;
+    seed.stop_serving();
+    wait_until(|| host.node().statistics().object_count == 1 && seed.node().statistics().object_count == 0).await?;
+    assert!(join_blob(&give_blob(&blob, &seed).await?, None).await?.introductions.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn recipient_stops_serving_when_the_host_drops_the_blob() -> Result<()> {
+    let (host, blob, seed) = start_seeded_blob(BlobConfig::default()).await?;
+    assert_eq!(seed.node().statistics().object_count, 1);
+    drop(blob);
+    let count_objects = || host.node().statistics().object_count + seed.node().statistics().object_count;
+    tokio::time::timeout(seed.config().serve_timeout / 2, wait_until(|| count_objects() == 0)).await?
+}
+
+#[tokio::test]
+async fn long_lists_of_peers_and_pieces_are_refused() -> Result<()> {
+    let (_host, blob, seed) = start_seeded_blob(BlobConfig::default()).await?;
+    let gift = give_blob(&blob, &seed).await?;
+    let membership = join_blob(&gift, None).await?.membership;
+    assert!(membership.introduce(vec![1; MAX_PEERS + 1], 0).await?.is_err());
+    assert!(membership.introduce(vec![1], usize::MAX).await?.is_err());
+    let source = gift.open().await?.source.context("no source")?;
+    assert!(source.read(vec![0xff; MIB].into(), None).await?.is_err());
+    Ok(())
+}
