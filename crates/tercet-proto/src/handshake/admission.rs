@@ -1,9 +1,11 @@
-//! The bounded, fair queue of first messages that wait for public-key work.
+//! The bounded, fair queue of first messages that wait for the CPU, and the reservations of those that it has no room for.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::timers::RateLimiter;
+use super::reservations::{ReservationKey, Reservations};
+use super::service_time::ServiceTime;
+use crate::timers::{INITIAL_TIMEOUT, RateLimiter};
 use crate::{NodeId, Time};
 
 /// Distinct first messages that one node may have queued in one class.
@@ -11,6 +13,16 @@ pub(super) const MAX_QUEUED_PER_INITIATOR: usize = 4;
 const REFUSAL_BURST: u32 = 32;
 /// A conservative estimate of one handshake.
 pub(super) const HANDSHAKE_COST: Duration = Duration::from_micros(200);
+
+/// Whether the queue takes a first message.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Decision {
+    Admit {
+        has_reservation: bool,
+    },
+    /// The initiator is to repeat it after this delay.
+    Defer(Duration),
+}
 
 /// Serves classes round-robin, and items with an invalid credential last.
 #[derive(smart_default::SmartDefault)]
@@ -22,6 +34,8 @@ pub(super) struct Admission<T> {
     counts_by_initiator: BTreeMap<(u64, NodeId), usize>,
     refusals: VecDeque<T>,
     refusal_budget: RateLimiter,
+    pub reservations: Reservations,
+    service_time: ServiceTime,
 }
 
 impl<T> Admission<T> {
@@ -34,7 +48,35 @@ impl<T> Admission<T> {
     }
 
     pub fn estimate_delay(&self) -> Duration {
-        HANDSHAKE_COST.saturating_mul(self.queued_count as u32)
+        self.service_time.estimate().saturating_mul(self.queued_count as u32)
+    }
+
+    /// Decides on a first message with a valid credential. `timeout` is the time for which an initiator probably waits.
+    pub fn decide(&mut self, now: Time, class: u64, initiator: NodeId, timeout: Duration) -> Decision {
+        let key = ReservationKey::new(class, initiator);
+        let has_reservation = self.reservations.is_due(now, key);
+        // New initiators must not take the room of those that have waited.
+        let is_limited = !has_reservation && self.reservations.has_pending(now);
+        let limit = if is_limited { self.capacity - self.capacity / 4 } else { self.capacity };
+        if self.queued_count < limit || self.is_below_share(class, limit) {
+            return Decision::Admit { has_reservation };
+        }
+        self.service_time.record_deferral();
+        // The first reservation is due while half of the queue remains, and the last must pass a full queue in time.
+        let queue_delay = self.estimate_delay();
+        let delays = [(queue_delay / 2).max(INITIAL_TIMEOUT), (timeout - timeout / 8).saturating_sub(queue_delay)];
+        Decision::Defer(
+            self.reservations.reserve(now, key, self.service_time.estimate(), delays).unwrap_or(timeout / 4),
+        )
+    }
+
+    fn is_below_share(&self, class: u64, limit: usize) -> bool {
+        self.classes.get(&class).is_none_or(|queue| queue.len() < limit / self.classes.len())
+    }
+
+    /// Records a handshake that has bypassed the queue.
+    pub fn record_bypass(&mut self, now: Time) {
+        self.service_time.record_handshake(now, self.queued_count > 0);
     }
 
     /// Returns the item that was dropped: `item` itself, or the newest one of the longest class of a full queue.
@@ -67,10 +109,11 @@ impl<T> Admission<T> {
     }
 
     #[inline]
-    pub fn pop(&mut self) -> Option<T> {
+    pub fn pop(&mut self, now: Time) -> Option<T> {
         let later_classes = self.classes.range(self.last_served_class.wrapping_add(1)..);
         let Some((&class, _)) = later_classes.chain(&self.classes).next() else { return self.refusals.pop_front() };
         self.last_served_class = class;
+        self.service_time.record_handshake(now, self.queued_count > 1);
         self.remove(class, VecDeque::pop_front)
     }
 
@@ -104,7 +147,7 @@ mod tests {
         assert_eq!((0..100).filter(|&index| push_item(&mut admission, 1, index)).count(), 10);
         assert!(push_item(&mut admission, 2, 200));
         assert_eq!(admission.len(), 10);
-        assert_eq!([(); 3].map(|()| admission.pop().unwrap()), [1, 2, 1]);
+        assert_eq!([(); 3].map(|()| admission.pop(Time::ZERO).unwrap()), [1, 2, 1]);
     }
 
     #[test]
@@ -119,6 +162,6 @@ mod tests {
         let queued_count = (0..100).filter(|_| admission.push_refusal(Time::ZERO, 0).is_none()).count();
         assert_eq!(queued_count, REFUSAL_BURST as usize);
         assert!(push_item(&mut admission, 1, 200));
-        assert_eq!(admission.pop(), Some(1));
+        assert_eq!(admission.pop(Time::ZERO), Some(1));
     }
 }

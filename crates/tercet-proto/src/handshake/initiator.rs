@@ -18,7 +18,7 @@ use crate::identity::Incarnation;
 use crate::input_lag::InputLag;
 use crate::io::SessionKey;
 use crate::packet::Source;
-use crate::timers::{Jitter, PROBE_INTERVAL};
+use crate::timers::{FALLBACK_TIMEOUT, Jitter, PROBE_INTERVAL};
 use crate::wire::{Malformed, Wire};
 use crate::{Address, ConnectionId, NodeId, Paths, PeerDescription, SessionError, SessionId, Time, Transmit, crypto};
 
@@ -244,7 +244,7 @@ impl Initiator {
                     false => context.pool.abort(id),
                 }
             }
-            Header::Retry(retry) => self.handle_retry(context, retry)?,
+            Header::Retry(retry) => self.handle_retry(context, source, retry)?,
             Header::TicketRejected { .. }
                 if self.stage == Stage::Sent && self.exchanges[Mode::Full as usize].is_none() =>
             {
@@ -329,14 +329,16 @@ impl Initiator {
         Ok(())
     }
 
-    /// The host is busy, so neither a copy nor a dial would help.
-    fn handle_retry(&mut self, context: &mut Context, retry: Retry) -> Result<(), Malformed> {
+    /// The host is busy, so neither a copy nor a dial would help. It expects the next copy exactly after the delay.
+    fn handle_retry(&mut self, context: &Context, source: Source, retry: Retry) -> Result<(), Malformed> {
         if Some(retry.sent_at) <= self.last_retry || !retry.has_valid_tag(&self.request.credential.key) {
             return Err(Malformed);
         }
-        let due_at = context.now + context.rng.add_jitter(retry.delay.min(context.config.handoff_timeout / 4));
+        let due_at = context.now + retry.delay.min(context.config.handoff_timeout);
         (self.last_retry, self.transmission_count, self.retransmit_at) = (Some(retry.sent_at), 0, due_at);
-        self.candidates.dials_start_at = due_at + FALLBACK_DELAY;
+        // A `Retry` in a datagram shows that no connection is needed.
+        let dial_delay = if source.connection.is_some() { Duration::ZERO } else { FALLBACK_TIMEOUT };
+        self.candidates.dials_start_at = due_at + dial_delay;
         Ok(())
     }
 

@@ -18,7 +18,9 @@ mod packet;
 mod parameters;
 mod peer_filter;
 mod request;
+mod reservations;
 mod responder;
+mod service_time;
 #[cfg(test)]
 mod tests;
 mod tickets;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use hashlink::LinkedHashMap;
 
-use super::admission::Admission;
-use super::attempt::{Attempt, Rejection};
+use super::admission::{Admission, Decision};
+use super::attempt::{Attempt, OpenedMessage, Rejection};
 use super::continuation::{MAX_CONTINUATIONS, parse_continuation};
 use super::noise::Mode;
 use super::packet::{self, Fingerprint, FirstMessage, HANDSHAKE_VERSION, Header, Retry};
@@ -23,6 +23,8 @@ use crate::{Config, NodeId, SessionId, Time};
 /// Behind this many waiting handshakes, continuations are dropped. That bounds their memory to 12 MiB.
 pub(super) const MAX_QUEUED_WITH_CONTINUATIONS: usize = 1024;
 const MAX_IMPERSONATED_NODES: usize = 4096;
+/// Further resumptions between two polls for jobs are queued, so that the driver keeps up with its socket.
+pub(super) const MAX_IMMEDIATE_RESUMPTIONS: usize = 32;
 
 /// Values with their deadlines. All have the same timeout, so the order of insertion is that of expiry.
 type ExpiringMap<K, V> = LinkedHashMap<K, (Time, Box<V>), RandomState>;
@@ -46,8 +48,10 @@ pub(crate) struct Responder {
     incomplete: ExpiringMap<Fingerprint, Attempt>,
     /// Handshakes that become sessions only when the initiator has answered the response.
     half_open: ExpiringMap<SessionId, Agreement>,
-    /// Full handshakes that wait for a job.
-    admission: Admission<Attempt>,
+    /// Handshakes that wait for a job. A resumed one has consumed its ticket, and has the payload that this opened.
+    admission: Admission<(Attempt, Option<Box<OpenedMessage>>)>,
+    /// The resumptions that have bypassed `admission` since the last `poll_job`.
+    resumption_count: usize,
     /// Resumed handshakes that wait for the peer filter. Each has consumed a ticket, which bounds their number.
     resumptions: VecDeque<HandshakeJob>,
     /// The handshakes with a valid credential.
@@ -140,6 +144,7 @@ impl Responder {
 
     pub fn next_deadline(&self) -> Option<Time> {
         let deadlines = self.incomplete.front().map(|(_, entry)| entry.0).into_iter();
+        let deadlines = deadlines.chain(self.admission.reservations.next_deadline());
         deadlines.chain(self.half_open.front().map(|(_, entry)| entry.0)).min()
     }
 
@@ -148,6 +153,7 @@ impl Responder {
             self.process_attempt(context, attempt);
         }
         while self.expire_half_open(context.now).is_some() {}
+        self.admission.reservations.handle_timeout(context.now);
     }
 
     /// Sends the response, and keeps the session and its early bytes for `take_half_open`.
@@ -195,46 +201,41 @@ impl Responder {
 
     /// Answers a first message, queues it or asks for a retry.
     fn process_attempt(&mut self, context: &mut Context, attempt: Attempt) {
-        let (source, session, authorization) = (attempt.source, attempt.message.session, attempt.authorization);
+        let (source, is_resumed) = (attempt.source, attempt.message.mode == Mode::Resumed);
         if self.is_known_forgery(context, &attempt) {
             return discard_message(context, source);
         }
-        let is_queued = match self.progress.get_mut(&attempt.fingerprint) {
-            Some(&mut Progress::Established(session)) => {
-                return self.repeat_response(context, session, source, attempt.message.len());
+        match (self.progress.get_mut(&attempt.fingerprint), attempt.authorization) {
+            (Some(&mut Progress::Established(session)), _) => {
+                self.repeat_response(context, session, source, attempt.message.len());
             }
-            Some(Progress::Pending(connection)) => {
+            (Some(Progress::Pending(connection)), authorization) => {
                 *connection = source.connection.map(|_| Box::new(source)).or(connection.take());
-                true
+                match authorization {
+                    Some(authorization) => self.report_queue_delay(context, Receipt::new(&attempt, authorization)),
+                    None => context.counters.packets_dropped += 1,
+                }
             }
-            None if attempt.message.mode == Mode::Resumed => {
-                return crypto::run_and_erase_stack(|| self.resume(context, attempt));
+            (None, _)
+                if is_resumed
+                    && (self.resumption_count < MAX_IMMEDIATE_RESUMPTIONS
+                        || lacks_ticket_or_credential(context, &attempt)) =>
+            {
+                crypto::run_and_erase_stack(|| self.resume(context, attempt));
             }
-            None => self.queue_attempt(context.now, attempt),
-        };
-        match authorization {
-            Some(authorization) => self.report_delay(context, (source, session), &authorization, is_queued),
-            None if is_queued => context.counters.packets_dropped += 1,
-            None => discard_message(context, source),
+            (None, Some(authorization)) => self.queue_attempt(context, attempt, authorization),
+            (None, None) => match self.admission.push_refusal(context.now, (attempt, None)) {
+                None => context.counters.packets_dropped += 1,
+                Some(_) => discard_message(context, source),
+            },
         }
     }
 
-    /// Only an authentic message consumes the ticket.
     fn resume(&mut self, context: &mut Context, attempt: Attempt) {
-        let FirstMessage { initiator, session, .. } = attempt.message;
-        let mut tickets = context.shared.node.lock_tickets(Side::Responder);
-        let ticket = tickets.get(context.now, initiator);
-        let opened = ticket.and_then(|ticket| attempt.open(&context.shared.node, &ticket.secret, ticket.expiry));
-        let opened = opened.inspect(|_| drop(tickets.take(context.now, initiator)));
-        drop(tickets);
-        let Some(message) = opened else {
-            context.counters.tickets_rejected += 1;
-            return context.send_final_packet(attempt.source, Header::TicketRejected { session }.encode_to_vec());
-        };
-
-        let nonce = context.shared.entropy.generate_bytes();
-        let answer =
-            move |attempt: &Attempt, node: &_, local| attempt.answer_message(node, local, message, &nonce, None);
+        let Some(message) = consume_ticket(context, &attempt) else { return };
+        self.resumption_count += 1;
+        self.admission.record_bypass(context.now);
+        let answer = prepare_resumption(context, message);
         if context.shared.node.lock_filter().is_none() {
             let (id, node) = (context.generate_session_id(), &*context.shared.node);
             let result = answer(&attempt, node, node.create_parameters(context.now, id));
@@ -253,45 +254,60 @@ impl Responder {
             && pre_shared_key.is_some_and(|key| attempt.open(&context.shared.node, key, Time::MAX).is_none())
     }
 
-    /// Returns whether the attempt was queued.
-    fn queue_attempt(&mut self, now: Time, attempt: Attempt) -> bool {
-        let Some(authorization) = attempt.authorization else {
-            return self.admission.push_refusal(now, attempt).is_none();
-        };
-        let fingerprint = attempt.fingerprint;
+    fn queue_attempt(&mut self, context: &mut Context, attempt: Attempt, authorization: Authorization) {
+        let (initiator, fingerprint) = (attempt.message.initiator, attempt.fingerprint);
+        let mut receipt = Receipt::new(&attempt, authorization);
+        match self.admission.decide(context.now, authorization.class, initiator, context.config.handoff_timeout) {
+            Decision::Defer(delay) => return receipt.send_retry(context, delay),
+            // The silence that the initiator expected has passed.
+            Decision::Admit { has_reservation: true } => receipt.expected_delay = Duration::ZERO,
+            Decision::Admit { has_reservation: false } => {}
+        }
+        let mut message = None;
+        // A forged message must not take one of the initiator's slots.
+        if attempt.message.mode == Mode::Resumed {
+            message = crypto::run_and_erase_stack(|| consume_ticket(context, &attempt).map(Box::new));
+            if message.is_none() {
+                return;
+            }
+        }
         self.progress.insert(fingerprint, Progress::Pending(None));
-        let dropped = self.admission.push(authorization.class, attempt.message.initiator, attempt);
-        dropped.is_none_or(|dropped| {
+        if let Some((dropped, _)) = self.admission.push(authorization.class, initiator, (attempt, message)) {
             self.progress.remove(&dropped.fingerprint);
-            dropped.fingerprint != fingerprint
-        })
+            if dropped.fingerprint == fingerprint {
+                return receipt.send_retry(context, self.admission.estimate_delay() + INITIAL_TIMEOUT);
+            }
+        }
+        self.report_queue_delay(context, receipt);
     }
 
-    /// Tells an initiator with a valid credential to wait, unless it would do so anyway.
-    fn report_delay(
-        &mut self,
-        context: &mut Context,
-        (source, session): (Source, SessionId),
-        authorization: &Authorization,
-        is_queued: bool,
-    ) {
-        let queue_delay = self.admission.estimate_delay();
-        let expected_delay = authorization.expected_delay.min(context.config.handoff_timeout / 3);
-        match source.connection {
-            Some(connection) if is_queued => return context.pool.mark_authorized(context.now, connection),
-            // A retry packet costs more than the copies that it prevents, so it is sent only to prevent a dial.
-            None if is_queued && queue_delay < INITIAL_TIMEOUT / 2 + expected_delay / 3 => return,
-            _ => context.counters.handshakes_deferred += 1,
+    /// Tells the initiator of a queued message to wait, unless it would do so anyway.
+    fn report_queue_delay(&self, context: &mut Context, receipt: Receipt) {
+        if let Some(connection) = receipt.source.connection {
+            return context.pool.mark_authorized(context.now, connection);
         }
-        let retry = Retry::new(&authorization.key, session, context.now, queue_delay + INITIAL_TIMEOUT);
-        context.send_final_packet(source, Header::Retry(retry).encode_to_vec());
+        // A `Retry` costs about as much as a copy, so it is sent only to prevent a dial or several copies.
+        let (queue_delay, expected_delay) =
+            (self.admission.estimate_delay(), receipt.expected_delay.min(context.config.handoff_timeout / 3));
+        if queue_delay >= (INITIAL_TIMEOUT / 2 + expected_delay / 3).min(4 * INITIAL_TIMEOUT) {
+            // The estimate is low, and the initiator needs the delay only to repair a loss.
+            let delay = (2 * queue_delay + INITIAL_TIMEOUT).min(context.config.handoff_timeout / 4);
+            receipt.send_retry(context, delay);
+        }
     }
 
     #[inline]
     pub fn poll_job(&mut self, context: &mut Context) -> Option<HandshakeJob> {
-        self.resumptions.pop_front().or_else(|| {
-            let (attempt, compute_key) = (self.admission.pop()?, context.shared.take_ephemeral_key());
-            Some(create_job(context, attempt, |attempt, node, local| attempt.answer_full(node, local, compute_key)))
+        self.resumption_count = 0;
+        self.resumptions.pop_front().or_else(|| match self.admission.pop(context.now)? {
+            (attempt, Some(message)) => {
+                let answer = prepare_resumption(context, *message);
+                Some(create_job(context, attempt, answer))
+            }
+            (attempt, None) => {
+                let compute_key = context.shared.take_ephemeral_key();
+                Some(create_job(context, attempt, |attempt, node, local| attempt.answer_full(node, local, compute_key)))
+            }
         })
     }
 
@@ -334,6 +350,57 @@ impl Responder {
     pub fn forget_session(&mut self, initiator: NodeId, remote_id: SessionId) {
         self.progress.remove(&Fingerprint::new(initiator, remote_id));
     }
+}
+
+/// What a `Retry` needs of a first message with a valid credential.
+struct Receipt {
+    source: Source,
+    session: SessionId,
+    credential_key: Secret,
+    /// The silence for which the initiator waits without one.
+    expected_delay: Duration,
+}
+
+impl Receipt {
+    fn new(attempt: &Attempt, Authorization { key, expected_delay, .. }: Authorization) -> Self {
+        Self { source: attempt.source, session: attempt.message.session, credential_key: key, expected_delay }
+    }
+
+    fn send_retry(self, context: &mut Context, delay: Duration) {
+        context.counters.handshakes_deferred += 1;
+        let retry = Retry::new(&self.credential_key, self.session, context.now, delay);
+        context.send_final_packet(self.source, Header::Retry(retry).encode_to_vec());
+    }
+}
+
+/// Such a resumption creates no session, so its answer costs about as much as a `Retry`.
+fn lacks_ticket_or_credential(context: &Context, attempt: &Attempt) -> bool {
+    attempt.authorization.is_none()
+        || context.shared.node.lock_tickets(Side::Responder).get(context.now, attempt.message.initiator).is_none()
+}
+
+/// Only an authentic message consumes the ticket. Any other gets `TicketRejected`.
+fn consume_ticket(context: &mut Context, attempt: &Attempt) -> Option<OpenedMessage> {
+    let FirstMessage { initiator, session, .. } = attempt.message;
+    let mut tickets = context.shared.node.lock_tickets(Side::Responder);
+    let ticket = tickets.get(context.now, initiator);
+    let opened = ticket.and_then(|ticket| attempt.open(&context.shared.node, &ticket.secret, ticket.expiry));
+    let opened = opened.inspect(|_| drop(tickets.take(context.now, initiator)));
+    drop(tickets);
+    if opened.is_none() {
+        context.counters.tickets_rejected += 1;
+        context.send_final_packet(attempt.source, Header::TicketRejected { session }.encode_to_vec());
+    }
+    opened
+}
+
+/// Returns the function that answers a resumed first message.
+fn prepare_resumption(
+    context: &mut Context,
+    message: OpenedMessage,
+) -> impl FnOnce(&Attempt, &LocalNode, Parameters) -> Result<Agreement, Rejection> + use<> {
+    let nonce = context.shared.entropy.generate_bytes();
+    move |attempt, node, local| attempt.answer_message(node, local, message, &nonce, None)
 }
 
 /// `answer` receives this node's parameters for the new session.
