@@ -102,11 +102,11 @@ define_config! {
     max_buffered_bytes: usize = 1024 * MIB, in 64 * KIB..=MAX_SIZE;
     /// Most handlers that run at once for one session; further calls wait. Default: 4,096.
     max_concurrent_calls_per_peer: usize = 4096, in 1..=MAX_SIZE;
-    /// Most sessions. Default: 65,536.
-    max_sessions: usize = 65_536, in 1..=MAX_SIZE;
+    /// Most sessions. Default: 131,072, with which 60,000 peers can all restart at once.
+    max_sessions: usize = 131_072, in 1..=MAX_SIZE;
     /// Most sessions that one node ID opens. Default: 64.
     max_sessions_per_peer: usize = 64, in 1..=MAX_SIZE;
-    /// Most handshakes that wait for the CPU; further ones get a retry delay. Default: 8,192.
+    /// Most handshakes that wait for the CPU; 16 times as many wait for an invitation. Default: 8,192.
     max_queued_handshakes: usize = 8192, in 1..=MAX_SIZE;
     /// Ephemeral keys that the node computes ahead, at about 250 bytes each. Each shortens one handshake by about
     /// 10 µs, so a host that expects stampedes raises it. Default: 32.
@@ -128,8 +128,8 @@ define_config! {
     /// Networks that the node may dial, such as `"10.0.0.0/8"`. Default: empty, which allows every
     /// address that is not link-local, multicast, broadcast, unspecified or that of a cloud's metadata service.
     allowed_networks: Vec<IpNet> = Vec::new();
-    /// Most resumption tickets kept for each role, at about 150 bytes each. Default: 65,536.
-    max_tickets: usize = 65_536, in 1..=MAX_SIZE;
+    /// Most resumption tickets kept for each role, at about 150 bytes each. Default: 131,072.
+    max_tickets: usize = 131_072, in 1..=MAX_SIZE;
     /// Most partitions of a listening node, each of which serves its share of the peers on one thread at a time. The
     /// node has at most one for each worker thread of its runtime. Default: 16.
     max_partitions: usize = 16, in 1..=64;

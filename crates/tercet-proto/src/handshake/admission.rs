@@ -1,11 +1,12 @@
-//! The bounded, fair queue of first messages that wait for the CPU, and the reservations of those that it has no room for.
+//! The bounded, fair queue of first messages that wait for the CPU, and the order of those that it has no room for.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::reservations::{ReservationKey, Reservations};
-use super::service_time::ServiceTime;
-use crate::timers::{INITIAL_TIMEOUT, RateLimiter};
+use super::Context;
+use super::retry::Receipt;
+use super::waitlist::Waitlist;
+use crate::timers::{PROBE_INTERVAL, RateLimiter};
 use crate::{NodeId, Time};
 
 /// Distinct first messages that one node may have queued in one class.
@@ -13,12 +14,16 @@ pub(super) const MAX_QUEUED_PER_INITIATOR: usize = 4;
 const REFUSAL_BURST: u32 = 32;
 /// A conservative estimate of one handshake.
 pub(super) const HANDSHAKE_COST: Duration = Duration::from_micros(200);
+/// The deferred initiators that are listed for each slot of the queue, at about 170 bytes each.
+const WAITLIST_RATIO: usize = 16;
+/// A queue of this length outlasts a round trip, and is served before its initiators retransmit.
+pub(super) const MAX_INVITED_COUNT: usize = 256;
+const REFILL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Whether the queue takes a first message.
-#[derive(Debug, PartialEq, Eq)]
 pub(super) enum Decision {
     Admit {
-        has_reservation: bool,
+        is_invited: bool,
     },
     /// The initiator is to repeat it after this delay.
     Defer(Duration),
@@ -28,14 +33,21 @@ pub(super) enum Decision {
 #[derive(smart_default::SmartDefault)]
 pub(super) struct Admission<T> {
     capacity: usize,
-    classes: BTreeMap<u64, VecDeque<(NodeId, T)>>,
+    classes: BTreeMap<u64, VecDeque<Entry<T>>>,
     last_served_class: u64,
     queued_count: usize,
     counts_by_initiator: BTreeMap<(u64, NodeId), usize>,
     refusals: VecDeque<T>,
     refusal_budget: RateLimiter,
-    pub reservations: Reservations,
-    service_time: ServiceTime,
+    waitlist: Waitlist,
+    /// Present until `waitlist` is empty.
+    refill_at: Option<Time>,
+}
+
+struct Entry<T> {
+    initiator: NodeId,
+    queued_at: Time,
+    item: T,
 }
 
 impl<T> Admission<T> {
@@ -47,40 +59,100 @@ impl<T> Admission<T> {
         self.queued_count + self.refusals.len()
     }
 
-    pub fn estimate_delay(&self) -> Duration {
-        self.service_time.estimate().saturating_mul(self.queued_count as u32)
+    /// A host that is slower than assumed shows in the age of the first item.
+    pub fn estimate_delay(&self, now: Time, class: u64) -> Duration {
+        let first = self.classes.get(&class).and_then(VecDeque::front);
+        HANDSHAKE_COST
+            .saturating_mul(self.queued_count as u32)
+            .max(first.map_or(Duration::ZERO, |entry| now - entry.queued_at))
     }
 
-    /// Decides on a first message with a valid credential. `timeout` is the time for which an initiator probably waits.
-    pub fn decide(&mut self, now: Time, class: u64, initiator: NodeId, timeout: Duration) -> Decision {
-        let key = ReservationKey::new(class, initiator);
-        let has_reservation = self.reservations.is_due(now, key);
-        // New initiators must not take the room of those that have waited.
-        let is_limited = !has_reservation && self.reservations.has_pending(now);
-        let limit = if is_limited { self.capacity - self.capacity / 4 } else { self.capacity };
-        if self.queued_count < limit || self.is_below_share(class, limit) {
-            return Decision::Admit { has_reservation };
+    /// Decides on a first message with a valid credential, and lists its initiator if it must wait.
+    pub fn decide(&mut self, context: &Context, class: u64, initiator: NodeId, receipt: Receipt) -> Decision {
+        let (is_invited, own_count) = (self.waitlist.take_invitation(class, initiator), self.count_queued(class));
+        let has_room = if !is_invited && self.waitlist.has_class(class) {
+            // It passes those that wait only if they leave the host idle.
+            own_count < self.compute_target_count().div_ceil(2)
+        } else {
+            self.queued_count < self.capacity || own_count < self.capacity.div_ceil(self.classes.len() + 1)
+        };
+        if has_room {
+            self.waitlist.remove(class, initiator);
+            return Decision::Admit { is_invited };
         }
-        self.service_time.record_deferral();
-        // The first reservation is due while half of the queue remains, and the last must pass a full queue in time.
-        let queue_delay = self.estimate_delay();
-        let delays = [(queue_delay / 2).max(INITIAL_TIMEOUT), (timeout - timeout / 8).saturating_sub(queue_delay)];
-        Decision::Defer(
-            self.reservations.reserve(now, key, self.service_time.estimate(), delays).unwrap_or(timeout / 4),
-        )
+        let (now, timeout) = (context.now, context.config.handoff_timeout);
+        let capacity = self.capacity.saturating_mul(WAITLIST_RATIO);
+        let Some(position) = self.waitlist.insert(now, class, initiator, receipt, capacity) else {
+            return Decision::Defer(timeout / 4);
+        };
+        self.refill_at = Some(self.refill_at.unwrap_or(Time::MAX).min(now + REFILL_INTERVAL));
+        // The delay matters only if no invitation arrives before. On a slower host, it grows with each copy.
+        let earlier_count = position.earlier_count.saturating_mul(self.waitlist.class_count() as u64);
+        let delay = HANDSHAKE_COST.saturating_mul(earlier_count.try_into().unwrap_or(u32::MAX))
+            + self.estimate_delay(now, class);
+        let delay = (delay + delay / 4).max(3 * (now - position.listed_at)).max(timeout / 8);
+        // The last copy must leave time for the handshake.
+        let remaining = (position.listed_at + (timeout - timeout / 8)) - now;
+        Decision::Defer(delay.min(remaining.max(timeout / 16)))
     }
 
-    fn is_below_share(&self, class: u64, limit: usize) -> bool {
-        self.classes.get(&class).is_none_or(|queue| queue.len() < limit / self.classes.len())
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.refill_at
     }
 
-    /// Records a handshake that has bypassed the queue.
-    pub fn record_bypass(&mut self, now: Time) {
-        self.service_time.record_handshake(now, self.queued_count > 0);
+    /// Replaces the invitations that had no effect, and those whose answers are under way on a long round trip.
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        if self.refill_at.is_none_or(|deadline| context.now < deadline) {
+            return;
+        }
+        let target_count = self.compute_target_count();
+        for class in self.waitlist.list_classes() {
+            if self.count_queued(class) <= target_count / 4 {
+                (0..target_count.div_ceil(4)).for_each(|_| self.invite_next(context, class));
+            }
+        }
+        self.waitlist.expire_invitations(context.now);
+        let interval = if self.waitlist.class_count() > 0 { REFILL_INTERVAL } else { PROBE_INTERVAL };
+        self.refill_at = (!self.waitlist.is_empty()).then(|| context.now + interval);
+    }
+
+    /// Like `pop`, and invites a deferred initiator to take the item's slot.
+    #[inline]
+    pub fn poll(&mut self, context: &mut Context) -> Option<T> {
+        self.pop().inspect(|_| self.replace_item(context, self.last_served_class))
+    }
+
+    /// Records a handshake that has needed no slot.
+    pub fn record_bypass(&mut self, context: &mut Context, class: u64, initiator: NodeId) {
+        match self.waitlist.take_invitation(class, initiator) {
+            true => self.replace_item(context, class),
+            false => self.waitlist.remove(class, initiator),
+        }
+    }
+
+    fn replace_item(&mut self, context: &mut Context, class: u64) {
+        if self.waitlist.has_class(class) && self.count_queued(class) < self.compute_target_count() {
+            self.invite_next(context, class);
+        }
+    }
+
+    fn invite_next(&mut self, context: &mut Context, class: u64) {
+        if let Some(receipt) = self.waitlist.invite_next(context.now, class, context.config.handoff_timeout) {
+            receipt.send_invitation(context);
+        }
+    }
+
+    fn count_queued(&self, class: u64) -> usize {
+        self.classes.get(&class).map_or(0, VecDeque::len)
+    }
+
+    /// Returns the length that invitations keep up for each class that has deferred initiators.
+    fn compute_target_count(&self) -> usize {
+        MAX_INVITED_COUNT.min(self.capacity).div_ceil(self.waitlist.class_count().max(1))
     }
 
     /// Returns the item that was dropped: `item` itself, or the newest one of the longest class of a full queue.
-    pub fn push(&mut self, class: u64, initiator: NodeId, item: T) -> Option<T> {
+    pub fn push(&mut self, now: Time, class: u64, initiator: NodeId, item: T) -> Option<T> {
         if self.counts_by_initiator.get(&(class, initiator)) == Some(&MAX_QUEUED_PER_INITIATOR) {
             return Some(item);
         }
@@ -94,7 +166,7 @@ impl<T> Admission<T> {
         }
         *self.counts_by_initiator.entry((class, initiator)).or_default() += 1;
         self.queued_count += 1;
-        self.classes.entry(class).or_default().push_back((initiator, item));
+        self.classes.entry(class).or_default().push_back(Entry { initiator, queued_at: now, item });
         dropped
     }
 
@@ -109,17 +181,16 @@ impl<T> Admission<T> {
     }
 
     #[inline]
-    pub fn pop(&mut self, now: Time) -> Option<T> {
+    fn pop(&mut self) -> Option<T> {
         let later_classes = self.classes.range(self.last_served_class.wrapping_add(1)..);
         let Some((&class, _)) = later_classes.chain(&self.classes).next() else { return self.refusals.pop_front() };
         self.last_served_class = class;
-        self.service_time.record_handshake(now, self.queued_count > 1);
         self.remove(class, VecDeque::pop_front)
     }
 
-    fn remove(&mut self, class: u64, pop: impl FnOnce(&mut VecDeque<(NodeId, T)>) -> Option<(NodeId, T)>) -> Option<T> {
+    fn remove(&mut self, class: u64, pop: impl FnOnce(&mut VecDeque<Entry<T>>) -> Option<Entry<T>>) -> Option<T> {
         let queue = self.classes.get_mut(&class)?;
-        let (initiator, item) = pop(queue)?;
+        let Entry { initiator, item, .. } = pop(queue)?;
         if queue.is_empty() {
             self.classes.remove(&class);
         }
@@ -138,7 +209,7 @@ mod tests {
 
     /// Returns whether the item, which is its class, was queued.
     fn push_item(admission: &mut Admission<u64>, class: u64, index: u8) -> bool {
-        admission.push(class, NodeId::from_bytes([index; 32]), class) != Some(class)
+        admission.push(Time::ZERO, class, NodeId::from_bytes([index; 32]), class) != Some(class)
     }
 
     #[test]
@@ -147,7 +218,7 @@ mod tests {
         assert_eq!((0..100).filter(|&index| push_item(&mut admission, 1, index)).count(), 10);
         assert!(push_item(&mut admission, 2, 200));
         assert_eq!(admission.len(), 10);
-        assert_eq!([(); 3].map(|()| admission.pop(Time::ZERO).unwrap()), [1, 2, 1]);
+        assert_eq!([(); 3].map(|()| admission.pop().unwrap()), [1, 2, 1]);
     }
 
     #[test]
@@ -162,6 +233,6 @@ mod tests {
         let queued_count = (0..100).filter(|_| admission.push_refusal(Time::ZERO, 0).is_none()).count();
         assert_eq!(queued_count, REFUSAL_BURST as usize);
         assert!(push_item(&mut admission, 1, 200));
-        assert_eq!(admission.pop(Time::ZERO), Some(1));
+        assert_eq!(admission.pop(), Some(1));
     }
 }

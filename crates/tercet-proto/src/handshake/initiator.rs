@@ -18,7 +18,7 @@ use crate::identity::Incarnation;
 use crate::input_lag::InputLag;
 use crate::io::SessionKey;
 use crate::packet::Source;
-use crate::timers::{FALLBACK_TIMEOUT, Jitter, PROBE_INTERVAL};
+use crate::timers::{CONTROL_RETRY_INTERVAL, FALLBACK_TIMEOUT, Jitter, PROBE_INTERVAL};
 use crate::wire::{Malformed, Wire};
 use crate::{Address, ConnectionId, NodeId, Paths, PeerDescription, SessionError, SessionId, Time, Transmit, crypto};
 
@@ -329,13 +329,14 @@ impl Initiator {
         Ok(())
     }
 
-    /// The host is busy, so neither a copy nor a dial would help. It expects the next copy exactly after the delay.
+    /// The host is busy, so neither a copy nor a dial would help. It sends a delay of zero once it has room.
     fn handle_retry(&mut self, context: &Context, source: Source, retry: Retry) -> Result<(), Malformed> {
         if Some(retry.sent_at) <= self.last_retry || !retry.has_valid_tag(&self.request.credential.key) {
             return Err(Malformed);
         }
         let due_at = context.now + retry.delay.min(context.config.handoff_timeout);
         (self.last_retry, self.transmission_count, self.retransmit_at) = (Some(retry.sent_at), 0, due_at);
+        self.retransmission_timeout = self.retransmission_timeout.max(CONTROL_RETRY_INTERVAL);
         // A `Retry` in a datagram shows that no connection is needed.
         let dial_delay = if source.connection.is_some() { Duration::ZERO } else { FALLBACK_TIMEOUT };
         self.candidates.dials_start_at = due_at + dial_delay;

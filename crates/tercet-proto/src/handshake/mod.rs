@@ -18,12 +18,12 @@ mod packet;
 mod parameters;
 mod peer_filter;
 mod request;
-mod reservations;
 mod responder;
-mod service_time;
+mod retry;
 #[cfg(test)]
 mod tests;
 mod tickets;
+mod waitlist;
 
 pub(crate) use self::agreement::{Agreement, Role, SessionInfo};
 pub(crate) use self::attempt::Authorization;

@@ -9,9 +9,11 @@ use hashlink::LinkedHashMap;
 use super::admission::{Admission, Decision};
 use super::attempt::{Attempt, OpenedMessage, Rejection};
 use super::continuation::{MAX_CONTINUATIONS, parse_continuation};
+use super::initiator::FALLBACK_DELAY;
 use super::noise::Mode;
-use super::packet::{self, Fingerprint, FirstMessage, HANDSHAKE_VERSION, Header, Retry};
+use super::packet::{self, Fingerprint, FirstMessage, HANDSHAKE_VERSION, Header};
 use super::parameters::{Parameters, Refusal};
+use super::retry::Receipt;
 use super::{Agreement, Authorization, Context, HandshakeJob, JobOutput, LocalNode, Role, Side};
 use crate::crypto::keys::KeySchedule;
 use crate::crypto::{self, Secret};
@@ -144,7 +146,7 @@ impl Responder {
 
     pub fn next_deadline(&self) -> Option<Time> {
         let deadlines = self.incomplete.front().map(|(_, entry)| entry.0).into_iter();
-        let deadlines = deadlines.chain(self.admission.reservations.next_deadline());
+        let deadlines = deadlines.chain(self.admission.next_deadline());
         deadlines.chain(self.half_open.front().map(|(_, entry)| entry.0)).min()
     }
 
@@ -153,7 +155,7 @@ impl Responder {
             self.process_attempt(context, attempt);
         }
         while self.expire_half_open(context.now).is_some() {}
-        self.admission.reservations.handle_timeout(context.now);
+        self.admission.handle_timeout(context);
     }
 
     /// Sends the response, and keeps the session and its early bytes for `take_half_open`.
@@ -212,7 +214,9 @@ impl Responder {
             (Some(Progress::Pending(connection)), authorization) => {
                 *connection = source.connection.map(|_| Box::new(source)).or(connection.take());
                 match authorization {
-                    Some(authorization) => self.report_queue_delay(context, Receipt::new(&attempt, authorization)),
+                    Some(authorization) => {
+                        self.report_queue_delay(context, &Receipt::new(&attempt, &authorization), &authorization)
+                    }
                     None => context.counters.packets_dropped += 1,
                 }
             }
@@ -234,7 +238,9 @@ impl Responder {
     fn resume(&mut self, context: &mut Context, attempt: Attempt) {
         let Some(message) = consume_ticket(context, &attempt) else { return };
         self.resumption_count += 1;
-        self.admission.record_bypass(context.now);
+        if let Some(authorization) = &attempt.authorization {
+            self.admission.record_bypass(context, authorization.class, attempt.message.initiator);
+        }
         let answer = prepare_resumption(context, message);
         if context.shared.node.lock_filter().is_none() {
             let (id, node) = (context.generate_session_id(), &*context.shared.node);
@@ -254,15 +260,14 @@ impl Responder {
             && pre_shared_key.is_some_and(|key| attempt.open(&context.shared.node, key, Time::MAX).is_none())
     }
 
-    fn queue_attempt(&mut self, context: &mut Context, attempt: Attempt, authorization: Authorization) {
+    fn queue_attempt(&mut self, context: &mut Context, attempt: Attempt, mut authorization: Authorization) {
         let (initiator, fingerprint) = (attempt.message.initiator, attempt.fingerprint);
-        let mut receipt = Receipt::new(&attempt, authorization);
-        match self.admission.decide(context.now, authorization.class, initiator, context.config.handoff_timeout) {
-            Decision::Defer(delay) => return receipt.send_retry(context, delay),
-            // The silence that the initiator expected has passed.
-            Decision::Admit { has_reservation: true } => receipt.expected_delay = Duration::ZERO,
-            Decision::Admit { has_reservation: false } => {}
-        }
+        let receipt = Receipt::new(&attempt, &authorization);
+        authorization.expected_delay = match self.admission.decide(context, authorization.class, initiator, receipt) {
+            Decision::Defer(delay) => return receipt.send_deferral(context, delay),
+            Decision::Admit { is_invited: true } => FALLBACK_DELAY,
+            Decision::Admit { is_invited: false } => authorization.expected_delay,
+        };
         let mut message = None;
         // A forged message must not take one of the initiator's slots.
         if attempt.message.mode == Mode::Resumed {
@@ -272,34 +277,39 @@ impl Responder {
             }
         }
         self.progress.insert(fingerprint, Progress::Pending(None));
-        if let Some((dropped, _)) = self.admission.push(authorization.class, initiator, (attempt, message)) {
+        if let Some((dropped, _)) = self.admission.push(context.now, authorization.class, initiator, (attempt, message))
+        {
             self.progress.remove(&dropped.fingerprint);
             if dropped.fingerprint == fingerprint {
-                return receipt.send_retry(context, self.admission.estimate_delay() + INITIAL_TIMEOUT);
+                return receipt.send_deferral(
+                    context,
+                    self.admission.estimate_delay(context.now, authorization.class) + INITIAL_TIMEOUT,
+                );
             }
         }
-        self.report_queue_delay(context, receipt);
+        self.report_queue_delay(context, &receipt, &authorization);
     }
 
     /// Tells the initiator of a queued message to wait, unless it would do so anyway.
-    fn report_queue_delay(&self, context: &mut Context, receipt: Receipt) {
+    fn report_queue_delay(&self, context: &mut Context, receipt: &Receipt, authorization: &Authorization) {
         if let Some(connection) = receipt.source.connection {
             return context.pool.mark_authorized(context.now, connection);
         }
         // A `Retry` costs about as much as a copy, so it is sent only to prevent a dial or several copies.
-        let (queue_delay, expected_delay) =
-            (self.admission.estimate_delay(), receipt.expected_delay.min(context.config.handoff_timeout / 3));
+        let (queue_delay, expected_delay) = (
+            self.admission.estimate_delay(context.now, authorization.class),
+            authorization.expected_delay.min(context.config.handoff_timeout / 3),
+        );
         if queue_delay >= (INITIAL_TIMEOUT / 2 + expected_delay / 3).min(4 * INITIAL_TIMEOUT) {
-            // The estimate is low, and the initiator needs the delay only to repair a loss.
-            let delay = (2 * queue_delay + INITIAL_TIMEOUT).min(context.config.handoff_timeout / 4);
-            receipt.send_retry(context, delay);
+            let delay = 2 * queue_delay + INITIAL_TIMEOUT;
+            receipt.send_deferral(context, delay.min(context.config.handoff_timeout / 4));
         }
     }
 
     #[inline]
     pub fn poll_job(&mut self, context: &mut Context) -> Option<HandshakeJob> {
         self.resumption_count = 0;
-        self.resumptions.pop_front().or_else(|| match self.admission.pop(context.now)? {
+        self.resumptions.pop_front().or_else(|| match self.admission.poll(context)? {
             (attempt, Some(message)) => {
                 let answer = prepare_resumption(context, *message);
                 Some(create_job(context, attempt, answer))
@@ -349,27 +359,6 @@ impl Responder {
     /// Forgets the first message of a session that has ended. `remote_id` is the initiator's name for it.
     pub fn forget_session(&mut self, initiator: NodeId, remote_id: SessionId) {
         self.progress.remove(&Fingerprint::new(initiator, remote_id));
-    }
-}
-
-/// What a `Retry` needs of a first message with a valid credential.
-struct Receipt {
-    source: Source,
-    session: SessionId,
-    credential_key: Secret,
-    /// The silence for which the initiator waits without one.
-    expected_delay: Duration,
-}
-
-impl Receipt {
-    fn new(attempt: &Attempt, Authorization { key, expected_delay, .. }: Authorization) -> Self {
-        Self { source: attempt.source, session: attempt.message.session, credential_key: key, expected_delay }
-    }
-
-    fn send_retry(self, context: &mut Context, delay: Duration) {
-        context.counters.handshakes_deferred += 1;
-        let retry = Retry::new(&self.credential_key, self.session, context.now, delay);
-        context.send_final_packet(self.source, Header::Retry(retry).encode_to_vec());
     }
 }
 

@@ -2,6 +2,8 @@
 
 mod congestion;
 #[cfg(test)]
+mod cpu_overload;
+#[cfg(test)]
 mod invariants;
 mod mailbox;
 mod network;

@@ -4,6 +4,7 @@ mod addresses;
 mod authentication;
 mod continuation;
 mod negotiation;
+mod overload;
 mod resumption;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -173,8 +174,8 @@ impl TestNode {
         } else {
             let Credential { key, expected_delay, .. } = self.credential;
             let (mut context, responder) = self.borrow_context();
-            _ = responder.handle_packet(&mut context, source, packet, |_, _| {
-                Some(Authorization { key, class: 0, expected_delay })
+            _ = responder.handle_packet(&mut context, source, packet, |_, identifier| {
+                Some(Authorization { key, class: identifier.len() as u64, expected_delay })
             });
         }
         self.collect_outputs();

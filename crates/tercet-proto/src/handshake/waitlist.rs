@@ -1,0 +1,120 @@
+//! The initiators that a busy host has deferred (`journal/decisions/handoffs/overloaded-host.md`).
+//!
+//! The host drops their first messages, and invites each to repeat its message once the queue has room. An initiator that has
+//! given up ignores the invitation, and so costs no handshake.
+
+use std::collections::BTreeMap;
+use std::hash::RandomState;
+use std::time::Duration;
+
+use hashlink::LinkedHashMap;
+
+use super::retry::Receipt;
+use crate::{NodeId, Time};
+
+#[derive(Default)]
+pub(super) struct Waitlist {
+    /// The initiators of each class in order of arrival, by the prefix of the node ID. Peers choose it, so the hash is keyed.
+    classes: BTreeMap<u64, LinkedHashMap<u64, Entry, RandomState>>,
+    entry_count: usize,
+    /// Until when each invited initiator keeps its priority, by class and prefix.
+    invitations: LinkedHashMap<(u64, u64), Time, RandomState>,
+}
+
+struct Entry {
+    receipt: Receipt,
+    listed_at: Time,
+    /// Increases by one along the list.
+    number: u64,
+}
+
+/// Where an initiator stands in its class.
+pub(super) struct Position {
+    pub earlier_count: u64,
+    pub listed_at: Time,
+}
+
+impl Waitlist {
+    pub fn list_classes(&self) -> Vec<u64> {
+        self.classes.keys().copied().collect()
+    }
+
+    pub fn class_count(&self) -> usize {
+        self.classes.len()
+    }
+
+    pub fn has_class(&self, class: u64) -> bool {
+        self.classes.contains_key(&class)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.classes.is_empty() && self.invitations.is_empty()
+    }
+
+    /// Adds `initiator` unless it is listed, so that a copy of its message keeps its position. Returns `None` if the list has
+    /// `capacity` other entries.
+    pub fn insert(
+        &mut self,
+        now: Time,
+        class: u64,
+        initiator: NodeId,
+        receipt: Receipt,
+        capacity: usize,
+    ) -> Option<Position> {
+        let is_listed = self.classes.get(&class).is_some_and(|entries| entries.contains_key(&initiator.prefix()));
+        if !is_listed && self.entry_count + self.invitations.len() >= capacity {
+            return None;
+        }
+        let entries = self.classes.entry(class).or_default();
+        if !is_listed {
+            let number = entries.back().map_or(0, |(_, last)| last.number + 1);
+            entries.insert(initiator.prefix(), Entry { receipt, listed_at: now, number });
+            self.entry_count += 1;
+        }
+        let first_number = entries.front()?.1.number;
+        let entry = entries.get_mut(&initiator.prefix())?;
+        // A copy may be a replay from another address, but a new handshake may have replaced the listed one, and an
+        // invitation needs a datagram address.
+        if entry.receipt.session != receipt.session || entry.receipt.source.connection.is_some() {
+            entry.receipt = receipt;
+        }
+        Some(Position { earlier_count: entry.number - first_number, listed_at: entry.listed_at })
+    }
+
+    /// Removes the first initiator of `class` that can still be served within `timeout`, and all before it.
+    pub fn invite_next(&mut self, now: Time, class: u64, timeout: Duration) -> Option<Receipt> {
+        let entries = self.classes.get_mut(&class)?;
+        let (previous_count, max_wait) = (entries.len(), timeout - timeout / 16);
+        let next = std::iter::from_fn(|| entries.pop_front()).find(|(_, entry)| now < entry.listed_at + max_wait);
+        self.entry_count -= previous_count - entries.len();
+        if entries.is_empty() {
+            self.classes.remove(&class);
+        }
+        let (prefix, entry) = next?;
+        self.invitations.insert((class, prefix), entry.listed_at + timeout);
+        Some(entry.receipt)
+    }
+
+    /// Returns whether `initiator` was invited.
+    pub fn take_invitation(&mut self, class: u64, initiator: NodeId) -> bool {
+        !self.invitations.is_empty() && self.invitations.remove(&(class, initiator.prefix())).is_some()
+    }
+
+    /// Removes an initiator that was admitted before its invitation.
+    pub fn remove(&mut self, class: u64, initiator: NodeId) {
+        let Some(entries) = self.classes.get_mut(&class) else { return };
+        self.entry_count -= usize::from(entries.remove(&initiator.prefix()).is_some());
+        if entries.is_empty() {
+            self.classes.remove(&class);
+        }
+    }
+
+    pub fn expire_invitations(&mut self, now: Time) {
+        while self.invitations.front().is_some_and(|(_, &expiry)| expiry <= now) {
+            self.invitations.pop_front();
+        }
+        if self.is_empty() {
+            *self = Self::default();
+        }
+    }
+}
