@@ -166,8 +166,9 @@ pub struct PeerStatistics {
     /// The additions to the protocol that the peer offers, among those that this node's release knows.
     #[serde(default)]
     pub features: Vec<String>,
-    /// Where the time of this node's calls, handoffs and streams in the session went.
-    #[serde(default)]
+    /// Where the time of this node's calls, handoffs and streams in the session went. A host's thousands of callers have
+    /// none, so it is serialized only if it counts an operation.
+    #[serde(default, skip_serializing_if = "TimingTotals::is_empty")]
     pub timings: TimingTotals,
 }
 

@@ -6,6 +6,8 @@
 mod call;
 mod handoff;
 mod stream;
+#[cfg(test)]
+mod tests;
 mod timeline;
 mod totals;
 

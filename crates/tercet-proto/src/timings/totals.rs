@@ -59,6 +59,10 @@ impl TimingTotals {
         }
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
     #[inline]
     fn record(&mut self, operation: Operation, timings: &Timings) {
         let sum = match operation {

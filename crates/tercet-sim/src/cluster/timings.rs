@@ -338,20 +338,31 @@ fn read_the_timings_of_an_open_stream() {
     });
 }
 
-/// The link needs 0.42 s for each transfer, so the last of 24 spends most of its time waiting for the others.
 #[test]
 fn attribute_the_wait_for_a_full_link_to_admission() {
     for (is_upload, is_stream) in [(false, true), (true, true), (true, false)] {
-        run_cluster(Options { has_bottleneck: true, further_node_count: 23, ..Options::default() }, async |cluster| {
-            let mut transfers = tokio::task::JoinSet::new();
-            for index in CALLER..cluster.nodes.len() {
-                transfers.spawn(measure_transfer(cluster.give_reference(index).await, is_upload, is_stream));
-            }
-            let timings = transfers.join_all().await.pop().unwrap();
-            let is_attributed = timings.total() > DELAY && timings.get(Admission) > timings.total() * 3 / 4;
-            assert!(is_attributed, "is_upload={is_upload}, is_stream={is_stream}: {timings}");
-        });
+        assert_last_transfer_waits_for_admission(is_upload, is_stream);
     }
+}
+
+/// K81.
+#[test]
+#[should_panic(expected = "expected mostly admission")]
+fn attribute_the_wait_of_a_large_result_to_admission() {
+    assert_last_transfer_waits_for_admission(false, false);
+}
+
+/// The link needs 0.42 s for each transfer, so the last of 24 spends most of its time waiting for the others.
+fn assert_last_transfer_waits_for_admission(is_upload: bool, is_stream: bool) {
+    run_cluster(Options { has_bottleneck: true, further_node_count: 23, ..Options::default() }, async |cluster| {
+        let mut transfers = tokio::task::JoinSet::new();
+        for index in CALLER..cluster.nodes.len() {
+            transfers.spawn(measure_transfer(cluster.give_reference(index).await, is_upload, is_stream));
+        }
+        let timings = transfers.join_all().await.pop().unwrap();
+        let is_attributed = timings.total() > DELAY && timings.get(Admission) > timings.total() * 3 / 4;
+        assert!(is_attributed, "expected mostly admission (is_upload={is_upload}, is_stream={is_stream}): {timings}");
+    });
 }
 
 /// Returns the timings of a stream together with those of the call that has returned it, or of a large call.
