@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::call_terms::CallTerms;
 use super::certificate::Claims;
 use super::ids::{CallName, PlaceholderNumber, Position, ReferenceNumber, Serial, Waiver};
 use super::message::{Descriptor, MAX_ENCODED_MESSAGE_BYTES, Message};
@@ -178,6 +179,13 @@ pub(super) struct CallFrame<'a> {
 
 wire_struct!(CallFrame<'a> { reference, method, flags, timeout, made_at, promise, metadata, message, prerequisites = Vec::new() });
 
+impl CallFrame<'_> {
+    #[inline]
+    pub fn decode_terms(&self) -> CallTerms {
+        CallTerms::decode_flags(self.flags, self.timeout, self.message.stream_count > 0)
+    }
+}
+
 /// A receiver ignores the bits that it does not know.
 #[derive(Clone, Copy, Default)]
 pub(super) struct CallFlags(u8);
@@ -197,13 +205,6 @@ bitflags::bitflags! {
         const COUNTS_PROGRESS = 16;
         /// The timeout is `call_timeout`. For a detached call without streams, it then starts with the handler.
         const HAS_DEFAULT_TIMEOUT = 32;
-    }
-}
-
-impl CallFlags {
-    /// Whether the holder has decided in advance that later calls may run without this one.
-    pub fn allows_skip(self) -> bool {
-        self.contains(Self::AWAITED) && !self.contains(Self::DETACHED)
     }
 }
 

@@ -112,7 +112,7 @@ impl Wire<'_> for Fence {
 }
 
 /// Lets later gifts run without a call, because the program has cancelled it or read its error.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Waiver {
     /// The end of the last fence before the waiver.
     pub last_fence: Position,

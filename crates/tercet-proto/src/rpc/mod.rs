@@ -6,6 +6,7 @@
 //! | `partition` | The sessions, the order in which they are served, and the messages between them |
 //! | `session` | What this node and one peer hold of each other |
 //! | `holder` | The application's references, calls and revokers, which can outlive a session or move to another |
+//! | `call_terms` | The state of a call on which its holder and its host agree |
 //! | `node` | What all partitions share |
 //!
 //! An operation changes one table and queues its effects on others. Calls that are made together therefore share
@@ -14,6 +15,7 @@
 //! A partition is its own peer through the loopback session, so local references and the two-party cases of a handoff
 //! follow the same rules as all others.
 
+mod call_terms;
 mod certificate;
 mod endpoint;
 mod event;

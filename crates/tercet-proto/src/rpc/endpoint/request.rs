@@ -39,7 +39,7 @@ impl RequestHandle<'_> {
         let check_call = |export: &mut Export, position| {
             let last_made_at = export.queue.queued.back().map(|last| last.call.made_at);
             let call = export.queue.find_running(position)?;
-            Some(call.flags.allows_skip() || last_made_at? >= call.made_at + interval)
+            Some(call.terms.allows_skip() || last_made_at? >= call.made_at + interval)
         };
         self.update_export(check_call).flatten().unwrap_or(false)
     }

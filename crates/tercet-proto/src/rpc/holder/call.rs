@@ -1,12 +1,10 @@
 //! The record of one outgoing call.
 
-use std::time::Duration;
-
 use super::budget::Usage;
 use super::{FencedGift, Prerequisite, WormholeEnd};
 use crate::io::SessionKey;
-use crate::rpc::frame::{CallFlags, CallUpdate};
-use crate::rpc::ids::{Position, Waiver};
+use crate::rpc::call_terms::{CallEvent, CallTerms};
+use crate::rpc::ids::Position;
 use crate::rpc::partition::{Outbox, Task};
 use crate::time::Timer;
 use crate::timings::CallClock;
@@ -24,11 +22,7 @@ pub(in crate::rpc) struct Call {
     /// How often it has let the earlier calls on its gifts go first, so that the wormhole can carry them.
     pub(super) yield_count: u8,
     pub(super) outcome: Outcome,
-    /// The program has polled it.
-    pub(super) is_awaited: bool,
-    /// The program never reads the outcome.
-    pub is_ignored: bool,
-    pub waiver: Option<Waiver>,
+    pub terms: CallTerms,
     /// Present until the call is sent, and while a callee that is not the host may return it.
     pub(super) content: Option<Content>,
     /// Present if later calls depend on this one.
@@ -37,17 +31,8 @@ pub(in crate::rpc) struct Call {
     pub promise: Option<ReferenceId>,
     /// Once it is sent: the end of the wormhole for the gifts that directly precede it.
     pub earlier_wormhole_end: WormholeEnd,
-    pub flags: CallFlags,
-    /// It has streams or a large payload.
-    pub has_channels: bool,
-    pub(super) has_streams: bool,
-    pub timeout: Duration,
-    /// The program has chosen the timeout.
-    pub has_own_timeout: bool,
     /// The timeout changed after the call was sent, so the host may have answered with the earlier one.
     pub(super) has_late_timeout: bool,
-    /// Its deadline has passed while it was unsent. The host still runs it if it is detached, or a gift waits for it.
-    pub(super) is_expired: bool,
     /// Its outcome was reported, but it must still run, so a drain waits for it.
     pub delays_drain: bool,
     pub progress_at: Time,
@@ -63,6 +48,8 @@ pub(super) enum Delivery {
     Sent {
         credit: usize,
         is_replayable: bool,
+        /// The reference was confirmed, so the call's frame implies `Accept`.
+        implies_accept: bool,
     },
     /// It has left its reference's list. A large result may still be arriving.
     Answered,
@@ -109,11 +96,6 @@ impl Call {
         self.outcome == Outcome::Pending
     }
 
-    /// Whether the call must outlast its deadline, because nobody reads its outcome.
-    pub fn is_detached(&self) -> bool {
-        self.flags.contains(CallFlags::DETACHED)
-    }
-
     pub fn gifts(&self) -> &[FencedGift] {
         self.content.as_ref().map_or(&[], |content| &content.gifts)
     }
@@ -135,10 +117,17 @@ impl Call {
         Usage { total_bytes: self.charge, unsent_bytes: if self.is_unsent() { self.charge } else { 0 } }
     }
 
-    pub(super) fn update_host(&self, outbox: &mut Outbox, update: CallUpdate) {
-        if let Delivery::Sent { .. } = self.delivery {
+    /// Changes the call's terms, at the host too if the call was sent.
+    #[inline]
+    pub(super) fn apply_event(&mut self, outbox: &mut Outbox, event: CallEvent) {
+        if let (Some(update), Delivery::Sent { .. }) = (self.terms.apply_event(event), self.delivery) {
             outbox.push(Task::UpdateCall(self.reference, self.position, update));
         }
+    }
+
+    /// Whether the host discards the call if this node leaves without an `Accept`.
+    pub(super) fn lacks_accept(&self) -> bool {
+        matches!(self.delivery, Delivery::Sent { implies_accept: false, .. })
     }
 
     pub(super) fn may_run(&self, evidence: Evidence) -> bool {
@@ -150,27 +139,7 @@ impl Call {
         }
     }
 
-    /// Whether progress leaves the deadline where it is, because the program waits for no longer than it has chosen.
-    pub(super) fn has_fixed_deadline(&self) -> bool {
-        self.has_own_timeout && !self.has_streams && !self.is_ignored && self.outcome == Outcome::Pending
-    }
-
-    /// Whether the host counts the call's timeout from the start of its handler.
-    pub(super) fn has_handler_timeout(&self) -> bool {
-        self.is_detached() && matches!(self, Self { has_own_timeout: false, has_streams: false, .. })
-    }
-
-    /// Whether only the host times out the call's streams, because nobody awaits the call or has chosen its timeout.
-    pub fn keeps_streams(&self) -> bool {
-        self.is_detached() && matches!(self, Self { is_ignored: true, has_own_timeout: false, .. })
-    }
-
-    /// Whether the progress of its streams or payload restarts its timeout.
-    pub fn counts_progress(&self) -> bool {
-        self.has_channels && !self.has_fixed_deadline() && (self.is_ignored || !self.is_expired)
-    }
-
     pub fn deadline(&self) -> Time {
-        self.progress_at + self.timeout
+        self.progress_at + self.terms.timeout()
     }
 }

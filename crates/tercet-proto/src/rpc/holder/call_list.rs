@@ -62,7 +62,7 @@ impl CallList {
             false => self.gap_end = self.gap_end.max(call.position.next()),
         }
         self.byte_count -= call.charge;
-        self.required_count -= usize::from(call.waiver.is_none());
+        self.required_count -= usize::from(call.terms.get_waiver() == Waiver::NONE);
         // A giver holds many references that it rarely calls.
         if self.entries.is_empty() {
             let capacity = self.entries.capacity();

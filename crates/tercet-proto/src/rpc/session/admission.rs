@@ -8,7 +8,7 @@ use super::imports::{receive_references, refuse_message};
 use super::{Context, Exports, Usage};
 use crate::memory::Category;
 use crate::rpc::frame::{CallFlags, CallFrame, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
-use crate::rpc::ids::{CallName, Position, Waiver};
+use crate::rpc::ids::{CallName, Position};
 use crate::rpc::message::{PREREQUISITE_BYTES, Payload, compute_charge, count_descriptor_bytes, fits_credit};
 use crate::rpc::partition::Phase;
 use crate::stream::ChannelKind;
@@ -49,7 +49,7 @@ pub(super) fn receive_call(context: &mut Context, table: &mut Exports, frame: &m
                 log_limited!(INFO, peer = %context.peer.node_id, %reason, "refused a call");
                 let payload = if let Payload::Inline(bytes) = frame.message.payload { bytes } else { &[] };
                 context.tables.report_dropped_call(payload, frame.message.payload.len(), &reason);
-                export.report_drop(context, position, (frame.flags, Waiver::NONE), reason);
+                export.report_drop(context, position, &frame.decode_terms(), reason);
             }
         }
         Ok(false)
@@ -96,6 +96,7 @@ fn check_call(context: &mut Context, export: &Export, usage: Usage, frame: &Call
 /// Starts the handoffs and opens the channels of a call.
 #[inline]
 fn open_call(context: &mut Context, position: Position, charge: usize, frame: &mut CallFrame) -> QueuedCall {
+    let call_terms = frame.decode_terms();
     let CallFrame {
         reference,
         method,
@@ -116,7 +117,7 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
     let (payload, missing_payload) = match message.payload {
         Payload::Inline(bytes) => (bytes.to_vec(), None),
         Payload::Channel { length } => {
-            let terms = create_argument_terms(context.config(), terms, flags);
+            let terms = create_argument_terms(context.config(), terms, &call_terms);
             let owner = StreamOwner::Arguments(CallName { reference, position });
             let stream = context.open_channel(ChannelKind::RecvPayload(length), terms, owner);
             (Vec::new(), Some((stream, length)))
@@ -130,9 +131,7 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
         call: IncomingCall {
             position,
             method: method.into(),
-            flags,
-            waiver: Waiver::NONE,
-            timeout,
+            terms: call_terms,
             made_at: local_made_at,
             arrived_at: arrival_time.max(local_made_at),
             clock: Default::default(),
@@ -150,8 +149,7 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
         caller_time: made_at,
         estimated_start: estimate_local_time(&context.link, made_at),
         has_fixed_deadline: is_overdue || !flags.contains(CallFlags::COUNTS_PROGRESS),
-        is_expired: false,
         // A call that has timed out unsent gets no `Expire`.
-        awaits_first_update: !context.link.is_confirmed() && !flags.contains(CallFlags::CANCELLED),
+        awaits_first_update: !context.link.is_confirmed() && !call_terms.is_cancelled(),
     }
 }

@@ -49,7 +49,7 @@ impl Backoff {
         loop {
             let (id, now) = (tables.references[reference].calls.first_unsent()?, tables.now);
             let call = &tables.calls[id];
-            if self.has_token(now) || !call.is_pending() || call.has_channels || !tables.is_refusable(id) {
+            if self.has_token(now) || !call.is_pending() || call.terms.has_transfer() || !tables.is_refusable(id) {
                 return Some(id);
             }
             let wait_end = call.progress_at + MAX_WAIT;

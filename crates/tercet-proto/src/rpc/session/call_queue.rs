@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
-use std::time::Duration;
 
 use super::Context;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::link::LinkHandle;
-use crate::rpc::frame::{CallFlags, CallUpdate};
-use crate::rpc::ids::{Position, ReferenceNumber, Waiver};
+use crate::rpc::call_terms::CallTerms;
+use crate::rpc::ids::{Position, ReferenceNumber};
 use crate::rpc::spare::SpareBuffers;
 use crate::timings::RequestClock;
 use crate::{IncomingMessage, MethodName, StreamId, Time};
@@ -17,9 +16,7 @@ use crate::{IncomingMessage, MethodName, StreamId, Time};
 pub(in crate::rpc) struct IncomingCall {
     pub position: Position,
     pub method: MethodName,
-    pub flags: CallFlags,
-    pub waiver: Waiver,
-    pub timeout: Duration,
+    pub terms: CallTerms,
     /// When the caller made the call, in this node's clock and neglecting the network's delay.
     pub made_at: Time,
     pub arrived_at: Time,
@@ -36,45 +33,15 @@ pub(in crate::rpc) struct IncomingCall {
 impl IncomingCall {
     /// The timeout of a call with streams counts from their last progress, which the caller tracks.
     pub fn deadline(&self) -> Option<Time> {
-        Some(self.made_at + self.timeout).filter(|&deadline| deadline < Time::MAX && !self.has_streams())
+        Some(self.made_at + self.terms.timeout()).filter(|&deadline| deadline < Time::MAX && !self.terms.has_streams())
     }
 
-    pub fn has_streams(&self) -> bool {
-        self.attachments.is_some()
-    }
-
-    pub fn is_detached(&self) -> bool {
-        self.flags.contains(CallFlags::DETACHED)
-    }
-
-    /// Whether the timeout starts with the handler, because nobody waits for the call and nobody has chosen its deadline.
-    pub fn has_handler_timeout(&self) -> bool {
-        self.flags.contains(CallFlags::DETACHED | CallFlags::HAS_DEFAULT_TIMEOUT) && !self.has_streams()
-    }
-
-    /// Suspends the timeouts of the streams while the call is queued, if nobody waits for it or has chosen its timeout.
+    /// Suspends the timeouts of the streams while the call is queued, if its terms say so.
     #[inline]
-    pub fn park_streams(&self, context: &mut Context, is_queued: bool) {
-        let is_parked = is_queued && self.flags.contains(CallFlags::DETACHED | CallFlags::HAS_DEFAULT_TIMEOUT);
+    pub fn suspend_stream_timeouts(&self, context: &mut Context, is_queued: bool) {
+        let is_suspended = is_queued && self.terms.suspends_timeouts();
         for &id in self.attachments.iter().flat_map(|attachments| &attachments.streams) {
-            context.with_streams(|streams, context| streams.set_parked(context, id, is_parked));
-        }
-    }
-
-    pub fn apply_update(&mut self, update: CallUpdate) {
-        match update {
-            CallUpdate::Cancel | CallUpdate::Expire => self.flags.set(CallFlags::CANCELLED, true),
-            CallUpdate::Detach | CallUpdate::RetractSkip => self.flags.set(CallFlags::DETACHED, true),
-            CallUpdate::Await => self.flags.set(CallFlags::AWAITED, true),
-            CallUpdate::Waive(waiver) => {
-                self.waiver = waiver;
-                self.flags.set(CallFlags::DETACHED, false);
-            }
-            CallUpdate::SetTimeout(timeout) => {
-                self.timeout = timeout;
-                self.flags.set(CallFlags::HAS_DEFAULT_TIMEOUT, false);
-            }
-            CallUpdate::CheckRetention(_) | CallUpdate::Unknown => {}
+            context.with_streams(|streams, context| streams.set_parked(context, id, is_suspended));
         }
     }
 }
@@ -110,17 +77,15 @@ pub(in crate::rpc) struct QueuedCall {
     pub estimated_start: Time,
     /// No progress restarts the timeout: the caller counts none, or has seen none because its packets were not read.
     pub has_fixed_deadline: bool,
-    /// The caller has said that the call has timed out.
-    pub is_expired: bool,
     /// It has arrived in a first message, and no update has followed.
     pub awaits_first_update: bool,
 }
 
 impl QueuedCall {
     pub fn deadline(&self) -> Time {
-        match self.is_expired {
+        match self.call.terms.is_expired() {
             true => self.call.made_at,
-            false if self.has_fixed_deadline => self.call.made_at + self.call.timeout,
+            false if self.has_fixed_deadline => self.call.made_at + self.call.terms.timeout(),
             false => self.call.deadline().filter(|_| self.missing_payload.is_none()).unwrap_or(Time::MAX),
         }
     }
@@ -128,9 +93,9 @@ impl QueuedCall {
     /// Lets the channels of a detached call outlast its wait and a silence of its caller.
     #[inline]
     pub fn update_channels(&self, context: &mut Context) {
-        self.call.park_streams(context, true);
+        self.call.suspend_stream_timeouts(context, true);
         if let Some((id, _)) = self.missing_payload {
-            context.with_streams(|streams, context| streams.set_retained(context, id, self.call.is_detached()));
+            context.with_streams(|streams, context| streams.set_retained(context, id, self.call.terms.is_detached()));
         }
     }
 
@@ -138,7 +103,7 @@ impl QueuedCall {
     pub fn restart_timeout(&mut self, link: &LinkHandle) {
         (self.call.made_at, self.caller_time) = (link.now(), link.latest_peer_time());
         self.estimated_start = estimate_local_time(link, self.caller_time);
-        self.has_fixed_deadline = self.estimated_start + self.call.timeout <= link.now();
+        self.has_fixed_deadline = self.estimated_start + self.call.terms.timeout() <= link.now();
     }
 }
 
@@ -260,7 +225,7 @@ impl CallQueue {
     pub fn complete_payload(&mut self, position: Position, payload: Vec<u8>, link: &LinkHandle) {
         let Some(queued) = self.find_queued(position) else { return };
         (queued.message.payload, queued.call.arrived_at) = (payload, link.now());
-        if !queued.has_fixed_deadline && !queued.is_expired {
+        if !queued.has_fixed_deadline && !queued.call.terms.is_expired() {
             queued.restart_timeout(link);
         }
         let missing_payload = queued.missing_payload.take();
@@ -282,7 +247,7 @@ impl CallQueue {
         debug_assert!(self.peek_startable().is_some());
         let QueuedCall { call, message, metadata, prerequisites, .. } = &mut self.calls.queued[0];
         let prerequisites = take(prerequisites);
-        if call.has_handler_timeout() {
+        if call.terms.starts_timeout_with_handler() {
             call.made_at = now;
         }
         call.clock.record_start(now);

@@ -5,7 +5,8 @@ use std::time::Duration;
 use super::{Imports, Peer};
 use crate::io::SessionKey;
 use crate::link::LinkHandle;
-use crate::rpc::frame::{CallFlags, ImportFrame, encode_with_prefix};
+use crate::rpc::call_terms::CallTerms;
+use crate::rpc::frame::{ImportFrame, encode_with_prefix};
 use crate::rpc::holder::compute_retention;
 use crate::rpc::ids::{CallName, ExportAddress, ReferenceNumber, SessionAddress};
 use crate::rpc::node::Issuer;
@@ -131,8 +132,8 @@ impl Context<'_> {
 }
 
 /// A detached call's arguments outlast its timeout, as the call does.
-pub(super) fn create_argument_terms(config: &Config, terms: StreamTerms, flags: CallFlags) -> StreamTerms {
-    let retention = flags.contains(CallFlags::DETACHED).then(|| compute_retention(config, terms.timeout));
+pub(super) fn create_argument_terms(config: &Config, terms: StreamTerms, call: &CallTerms) -> StreamTerms {
+    let retention = call.is_detached().then(|| compute_retention(config, terms.timeout));
     StreamTerms { timeout: retention.unwrap_or(terms.timeout), ..terms }
 }
 

@@ -48,7 +48,7 @@ impl Dispatcher {
         if let Some(((name, call), transfers)) = table.find_lone_call().zip(context.link.transfers())
             && context.tables.bulk_methods.defer_call(&transfers[Direction::Outgoing], &call.method, key)
         {
-            let end = now + ((call.made_at + call.timeout - now) / 2).min(MAX_DEFERRAL);
+            let end = now + ((call.made_at + call.terms.timeout() - now) / 2).min(MAX_DEFERRAL);
             self.deferral = Some(Box::new((name, end)));
         }
         self.deferral.is_some()

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use crate::rpc::frame::{CallFlags, CallUpdate};
+use crate::rpc::call_terms::CallEvent;
+use crate::rpc::frame::CallUpdate;
 use crate::rpc::holder::HolderTimer;
 use crate::rpc::holder::call::{Call, Delivery, Evidence};
 use crate::rpc::partition::{Tables, Task};
@@ -24,7 +25,7 @@ impl Tables {
     pub fn handle_call_timeout(&mut self, id: CallId) {
         let call = &mut self.calls.entries[id];
         call.timer = Timer::default();
-        match call.is_unsent() && call.counts_progress() {
+        match call.is_unsent() && call.terms.counts_progress() {
             true => self.outbox.push(Task::CheckQueuedTransfer(id)),
             false => self.apply_deadline(id),
         }
@@ -47,8 +48,9 @@ impl Tables {
     /// handler was told that nobody reads its result.
     pub fn handle_overdue_call(&mut self, id: CallId, timeout: Duration, is_for_gift: bool) {
         // A frame's durations have whole microseconds.
-        let timeout =
-            Some(self.calls[id].timeout).filter(|own| own.as_micros() == timeout.as_micros()).unwrap_or(timeout);
+        let timeout = Some(self.calls[id].terms.timeout())
+            .filter(|own| own.as_micros() == timeout.as_micros())
+            .unwrap_or(timeout);
         self.calls.set_drain_delay(id, false);
         self.break_promise(id, Evidence::None);
         let reason = if is_for_gift {
@@ -67,63 +69,71 @@ impl Tables {
 
     /// Ends the call if its time is up. Returns when to check again.
     fn check_deadline(&mut self, id: CallId) -> Option<Time> {
-        let (now, call) = (self.now, &self.calls.entries[id]);
-        let Call { reference, position, timeout, .. } = *call;
-        if call.counts_progress() && self.calls.list_channels(id).next().is_some() {
+        let call = &self.calls[id];
+        if call.terms.counts_progress() && self.calls.list_channels(id).next().is_some() {
             return None;
         }
-        // A large result can outlast its reference.
-        let (is_unsent, list) = (call.is_unsent(), self.references.get(reference).map(|reference| &reference.calls));
-        if now < call.deadline() {
+        if self.now < call.deadline() {
             return Some(call.deadline());
         }
-        let blocked_by = list.and_then(|list| list.find_blocker(position));
+        // A large result can outlast its reference.
+        let blocked_by = self.references.get(call.reference).and_then(|held| held.calls.find_blocker(call.position));
+        let (timeout, is_unsent) = (call.terms.timeout(), call.is_unsent());
         if is_unsent && self.is_refusable(id) {
             self.refuse_unsent_call(id, RejectReason::Expired { timeout, blocked_by });
             return None;
         }
+        self.delay_drain(id);
         let reason =
             blocked_by.map_or(UnknownReason::Timeout { timeout }, |method| UnknownReason::Blocked { timeout, method });
-        let (flags, is_parked) = (call.flags, is_unsent && call.keeps_streams());
-        // A call that is still to run uncancelled keeps its promise for the detached calls on it, until it is overdue.
-        let runs_uncancelled = call.is_ignored && call.is_listed() && (is_parked || call.has_handler_timeout());
-        let keeps_promise = runs_uncancelled && call.promise.is_some_and(|promise| self.has_detached_calls(promise));
-        // The host discards the calls of a holder that leaves before it has accepted its confirmation.
-        let is_required = call.is_pending() && call.is_listed() && call.is_detached();
-        let must_accept = is_required && !is_unsent && !flags.contains(CallFlags::ACCEPTS);
-        if is_unsent || must_accept || (is_required && call.has_handler_timeout()) {
+        self.expire_call(id, reason);
+        is_unsent.then(|| self.retain_unsent_call(id))
+    }
+
+    /// Lets a drain wait for a call that is about to get its outcome, but still needs this node in order to run.
+    fn delay_drain(&mut self, id: CallId) {
+        let call = &self.calls[id];
+        let is_required = call.is_pending() && call.is_listed() && call.terms.is_detached();
+        if is_required && call.lacks_accept() {
+            self.references[call.reference].must_accept = true;
+            self.outbox.schedule_reference(call.reference);
+        }
+        if call.is_unsent() || (is_required && (call.lacks_accept() || call.terms.starts_timeout_with_handler())) {
             self.calls.set_drain_delay(id, true);
         }
-        if must_accept {
-            self.references[reference].must_accept = true;
-            self.outbox.schedule_reference(reference);
-        }
-        if !keeps_promise {
+    }
+
+    /// Reports the timeout of a call that keeps its position.
+    fn expire_call(&mut self, id: CallId, reason: UnknownReason) {
+        let call @ &Call { terms, .. } = &self.calls[id];
+        // Its timeout has not started at the host, so it runs uncancelled, and the detached calls on its promise after it.
+        let is_suspended = call.is_listed() && terms.keeps_streams() && (call.is_unsent() || !terms.has_streams());
+        let is_pending = call.is_pending();
+        if !is_suspended || !call.promise.is_some_and(|promise| self.has_detached_calls(promise)) {
             self.break_promise(id, Evidence::None);
         }
-        match is_parked || keeps_promise {
-            true if is_required => self.report_outcome(id, Err(CallError::OutcomeUnknown(reason))),
-            true => {}
-            false => self.abandon_call(id, reason, &StreamError::Timeout { timeout }),
+        if !is_suspended {
+            if is_pending {
+                self.fail_call_streams(id, &StreamError::Timeout { timeout: terms.timeout() });
+            }
+            self.calls.entries[id].apply_event(&mut self.outbox, CallEvent::Expire);
         }
-        match &mut self.calls.entries[id] {
-            call if call.has_handler_timeout() => call.flags = flags,
-            call => call.update_host(&mut self.outbox, CallUpdate::Expire),
+        if is_pending {
+            self.report_outcome(id, Err(CallError::OutcomeUnknown(reason)));
         }
-        is_unsent.then(|| self.retain_unsent_call(id))
     }
 
     fn has_detached_calls(&self, id: ReferenceId) -> bool {
         let list = &self.references[id].calls;
-        list.sent().chain(list.unsent()).any(|id| self.calls[id].is_detached())
+        list.sent().chain(list.unsent()).any(|id| self.calls[id].terms.is_detached())
     }
 
     /// Keeps an expired call that a gift or a later call must not overtake, and asks the host to break its
     /// reference if that is stalled. Only the host knows when the call ahead has started, and what a gift waits for.
     fn retain_unsent_call(&mut self, id: CallId) -> Time {
-        self.calls.entries[id].is_expired = true;
-        let (now, Call { reference, position, timeout, progress_at, .. }) = (self.now, &self.calls.entries[id]);
-        let (list, retention) = (&mut self.references[*reference].calls, compute_retention(&self.config, *timeout));
+        let (now, Call { reference, position, terms, progress_at, .. }) = (self.now, &self.calls.entries[id]);
+        let (list, retention) =
+            (&mut self.references[*reference].calls, compute_retention(&self.config, terms.timeout()));
         let deadline = list.progress_at.max(*progress_at) + retention;
         if now < deadline {
             return deadline;
@@ -133,7 +143,7 @@ impl Tables {
             && list.find_first_pending(|id| self.calls.entries[id].is_pending()) > *position
             && self.references[*reference].is_confirmed()
         {
-            self.outbox.push(Task::UpdateCall(*reference, *position, CallUpdate::CheckRetention(*timeout)));
+            self.outbox.push(Task::UpdateCall(*reference, *position, CallUpdate::CheckRetention(terms.timeout())));
         }
         now + retention / CHECKS_PER_RETENTION
     }

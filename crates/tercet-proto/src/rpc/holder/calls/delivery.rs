@@ -6,8 +6,8 @@ use slotmap::Key;
 
 use super::Channel;
 use crate::io::SessionKey;
-use crate::rpc::frame::{CallFlags, CallUpdate};
-use crate::rpc::holder::call::{Call, Content, Delivery, Evidence};
+use crate::rpc::call_terms::CallEvent;
+use crate::rpc::holder::call::{Content, Delivery, Evidence};
 use crate::rpc::ids::Position;
 use crate::rpc::message::MAX_INLINE_BYTES;
 use crate::rpc::partition::{Tables, Task};
@@ -22,15 +22,14 @@ impl Tables {
     pub fn transmit_call(&mut self, id: CallId, credit: usize, is_replayable: bool) -> Content {
         let call = &mut self.calls.entries[id];
         let reference = &mut self.references[call.reference];
-        call.flags.set(CallFlags::ACCEPTS, reference.is_confirmed());
         reference.must_accept |= call.delays_drain && !reference.is_confirmed();
         // Its session now waits for the acknowledgement.
-        if reference.is_confirmed() && !call.has_handler_timeout() {
+        if reference.is_confirmed() && !call.terms.starts_timeout_with_handler() {
             self.calls.set_drain_delay(id, false);
         }
         let call = &mut self.calls.entries[id];
         let reference = &mut self.references[call.reference];
-        call.delivery = Delivery::Sent { credit, is_replayable };
+        call.delivery = Delivery::Sent { credit, is_replayable, implies_accept: reference.is_confirmed() };
         call.clock.record_transmission(self.now);
         call.earlier_wormhole_end = reference.import.wormhole_end;
         reference.calls.mark_sent();
@@ -43,10 +42,11 @@ impl Tables {
     /// Records that an `Accept` follows the calls that were sent unconfirmed, so that those run without this node.
     pub fn record_acceptance(&mut self, reference: ReferenceId) {
         for id in self.references[reference].calls.sent() {
-            if self.calls[id].flags.contains(CallFlags::ACCEPTS) {
+            let call = &self.calls[id];
+            if !call.lacks_accept() {
                 return;
             }
-            self.calls.set_drain_delay(id, self.calls[id].delays_drain && self.calls[id].has_handler_timeout());
+            self.calls.set_drain_delay(id, call.delays_drain && call.terms.starts_timeout_with_handler());
         }
     }
 
@@ -54,9 +54,12 @@ impl Tables {
     pub fn record_drop(&mut self, reference: ReferenceId, position: Position) {
         let list = &mut self.references[reference].calls;
         if !std::mem::replace(&mut list.has_drops, true) {
-            let is_awaited = |call: &Call| call.position > position && call.is_awaited && !call.is_ignored;
-            let later_calls = list.sent().filter(|&id| is_awaited(&self.calls[id]));
-            later_calls.collect::<Vec<_>>().into_iter().for_each(|id| CallHandle { tables: self, id }.mark_awaited());
+            for id in list.sent() {
+                let call = &mut self.calls.entries[id];
+                if call.position > position && call.terms.is_polled() {
+                    call.apply_event(&mut self.outbox, CallEvent::Poll { tells_host: true });
+                }
+            }
         }
     }
 
@@ -119,14 +122,14 @@ impl Tables {
         let ids = self.references[reference].calls.sent().filter(|&id| self.calls[id].deadline() == Time::MAX);
         for id in ids.collect::<Vec<_>>() {
             self.abandon_call(id, UnknownReason::BrokenReference(error.clone()), &StreamError::Broken(error.clone()));
-            self.calls[id].update_host(&mut self.outbox, CallUpdate::Cancel);
+            self.calls.entries[id].apply_event(&mut self.outbox, CallEvent::Cancel);
         }
     }
 
     /// Whether no later call or gift depends on the call.
     pub fn is_refusable(&self, id: CallId) -> bool {
         let call = &self.calls[id];
-        !call.is_detached() && self.references[call.reference].calls.last_fence <= call.position
+        !call.terms.is_detached() && self.references[call.reference].calls.last_fence <= call.position
     }
 
     pub fn refuse_unsent_call(&mut self, id: CallId, reason: RejectReason) {
@@ -152,7 +155,7 @@ impl Tables {
     pub fn interrupt_call(&mut self, id: CallId, timeout: Duration) {
         let Some(call) = self.calls.entries.get(id) else { return };
         let error = StreamError::Timeout { timeout };
-        if !call.is_detached() {
+        if !call.terms.is_detached() {
             return self.abandon_call(id, UnknownReason::SilentGiver { silence: timeout }, &error);
         }
         for &stream in call.content.iter().flat_map(|content| &content.streams) {
@@ -166,7 +169,8 @@ impl Tables {
     pub fn handle_closed_port(&mut self, reference: ReferenceId, peer: &PeerDescription) {
         let list = &self.references[reference].calls;
         let error = StreamError::Broken(ReferenceError::Session(SessionError::PortClosed(Box::new(peer.clone()))));
-        for id in list.sent().chain(list.unsent()).filter(|&id| !self.calls[id].is_detached()).collect::<Vec<_>>() {
+        for id in list.sent().chain(list.unsent()).filter(|&id| !self.calls[id].terms.is_detached()).collect::<Vec<_>>()
+        {
             self.abandon_call(id, UnknownReason::PortClosed(Box::new(peer.clone())), &error);
         }
     }
@@ -177,12 +181,14 @@ impl Tables {
         let call = &mut self.calls.entries[id];
         let channel = Channel { stream, is_payload: payload_bytes.is_some() };
         self.calls.channels.insert((id, stream.data().as_ffi()), channel);
-        call.has_channels |= payload_bytes.is_none_or(|byte_count| byte_count > MAX_INLINE_BYTES);
+        if payload_bytes.is_none_or(|byte_count| byte_count > MAX_INLINE_BYTES) {
+            call.terms.record_result_transfer();
+        }
         if payload_bytes.is_some() {
             call.clock.record_payload_start(&self.references[call.reference].clock);
         }
         if call.has_late_timeout {
-            self.outbox.push(Task::SetStreamTimeout(stream, call.timeout));
+            self.outbox.push(Task::SetStreamTimeout(stream, call.terms.timeout()));
         }
     }
 
@@ -200,7 +206,7 @@ impl Tables {
     pub fn remove_channel(&mut self, id: CallId, stream: StreamId, progress_at: Time, error: &StreamError) {
         self.calls.channels.remove(&(id, stream.data().as_ffi()));
         let Some(call) = self.calls.entries.get_mut(id) else { return };
-        if call.counts_progress() {
+        if call.terms.counts_progress() {
             call.progress_at = call.progress_at.max(progress_at);
         }
         if let Delivery::Sent { .. } = call.delivery {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{UnreadError, compute_retention};
-use crate::rpc::frame::{CallFlags, CallUpdate};
+use crate::rpc::call_terms::CallEvent;
 use crate::rpc::holder::{Call, Evidence, Prerequisite};
 use crate::rpc::partition::{Tables, Task};
 use crate::{CallError, CallId, ReferenceError, StreamError, Time, UnknownReason};
@@ -20,9 +20,8 @@ impl CallHandle<'_> {
         // Another thread can complete a call before its caller has set the timeout, which its streams still need.
         self.set_channel_timeouts(timeout);
         let Some(call) = self.tables.calls.find_pending(self.id) else { return };
-        (call.timeout, call.has_own_timeout) = (timeout, true);
         call.has_late_timeout = !call.is_unsent();
-        call.update_host(&mut self.tables.outbox, CallUpdate::SetTimeout(timeout));
+        call.apply_event(&mut self.tables.outbox, CallEvent::SetTimeout(timeout));
         if self.tables.calls.unarmed.last() != Some(&self.id) {
             self.tables.calls.unarmed.push(self.id);
         }
@@ -40,16 +39,12 @@ impl CallHandle<'_> {
     /// Declares that the program awaits the call, so that the host need not ask before it skips the call. After
     /// [`abandon_wait`](Self::abandon_wait) the host still must not, but its refusal no longer breaks the reference.
     pub fn mark_awaited(&mut self) {
-        let Some(call) = self.tables.calls.entries.get_mut(self.id) else { return };
-        call.is_awaited = true;
-        let is_resumed = call.is_ignored && call.is_pending();
-        call.is_ignored &= !is_resumed;
-        // After the call is sent, the flag costs a frame, so it waits until the host has refused a call.
-        let has_drops = || self.tables.references.get(call.reference).is_some_and(|held| held.calls.has_drops);
-        if !call.flags.contains(CallFlags::AWAITED) && (call.is_unsent() || has_drops()) {
-            call.flags.set(CallFlags::AWAITED, true);
-            call.update_host(&mut self.tables.outbox, CallUpdate::Await);
-        }
+        let Tables { calls, references, outbox, .. } = self.tables;
+        let Some(call) = calls.find_pending(self.id) else { return };
+        let is_resumed = call.terms.is_ignored();
+        // The frame is worth its cost only once the host has refused a call.
+        let has_drops = || references.get(call.reference).is_some_and(|held| held.calls.has_drops);
+        call.apply_event(outbox, CallEvent::Poll { tells_host: call.is_unsent() || has_drops() });
         if is_resumed {
             self.update_sender_timeouts();
         }
@@ -67,10 +62,8 @@ impl CallHandle<'_> {
             None => calls.find_pending(self.id),
         };
         let Some(call) = call else { return };
-        call.update_host(outbox, if call.flags.allows_skip() { CallUpdate::RetractSkip } else { CallUpdate::Detach });
-        call.flags.set(CallFlags::DETACHED, true);
-        call.is_ignored = true;
-        self.set_channel_timeouts(self.tables.calls[self.id].timeout);
+        call.apply_event(outbox, CallEvent::Detach);
+        self.set_channel_timeouts(self.tables.calls[self.id].terms.timeout());
         self.update_sender_timeouts();
     }
 
@@ -78,8 +71,7 @@ impl CallHandle<'_> {
     pub fn abandon_wait(&mut self) {
         self.detach();
         if let Some(call) = self.tables.calls.find_pending(self.id) {
-            call.flags.set(CallFlags::AWAITED, true);
-            call.update_host(&mut self.tables.outbox, CallUpdate::Await);
+            call.apply_event(&mut self.tables.outbox, CallEvent::KeepResult);
         }
     }
 
@@ -105,11 +97,8 @@ impl CallHandle<'_> {
     /// Lets later calls and gifts run without the call, even if a wait for it was abandoned earlier.
     fn waive_call(&mut self) {
         let Tables { calls, references, outbox, .. } = self.tables;
-        let is_waivable = |call: &&mut Call| call.is_listed() && !call.is_ignored && call.waiver.is_none();
-        if let Some(call) = calls.entries.get_mut(self.id).filter(is_waivable) {
-            let waiver = *call.waiver.insert(references[call.reference].calls.create_waiver(true));
-            call.flags.set(CallFlags::DETACHED, false);
-            call.update_host(outbox, CallUpdate::Waive(waiver));
+        if let Some(call) = calls.entries.get_mut(self.id).filter(|call| call.is_listed() && call.terms.is_waivable()) {
+            call.apply_event(outbox, CallEvent::Waive(references[call.reference].calls.create_waiver(true)));
         }
     }
 
@@ -131,20 +120,20 @@ impl CallHandle<'_> {
 
     /// Like [`cancel`](Self::cancel), without the program's knowledge. Gifts depend on the call until its error is read.
     pub fn cancel_unread(&mut self) {
-        let was_ignored =
-            self.tables.calls.entries.get_mut(self.id).is_some_and(|call| std::mem::take(&mut call.is_ignored));
-        let is_active = |call: &Call| call.is_pending() || call.delays_drain || (was_ignored && call.is_listed());
-        if self.tables.calls.entries.get(self.id).is_some_and(is_active) {
-            let error = StreamError::Aborted("its call was cancelled".into());
-            match self.tables.calls[self.id].is_pending() {
-                true => self.tables.abandon_call(self.id, UnknownReason::Cancelled, &error),
-                // A call that has timed out unsent while nobody waited for it has kept its streams.
-                false => self.tables.fail_call_streams(self.id, &error),
-            }
+        let Some(call) = self.tables.calls.entries.get_mut(self.id) else { return };
+        let (was_ignored, is_pending) = (call.terms.is_ignored(), call.is_pending());
+        if was_ignored {
+            call.apply_event(&mut self.tables.outbox, CallEvent::Poll { tells_host: false });
+        }
+        if is_pending || call.delays_drain || (was_ignored && call.is_listed()) {
+            // A call that has timed out unsent while nobody waited for it has kept its streams and its promise.
+            self.tables.fail_call_streams(self.id, &StreamError::Aborted("its call was cancelled".into()));
             self.tables.break_promise(self.id, Evidence::None);
+            if is_pending {
+                self.tables.report_outcome(self.id, Err(CallError::OutcomeUnknown(UnknownReason::Cancelled)));
+            }
             self.tables.calls.set_drain_delay(self.id, false);
-            self.tables.calls.entries[self.id].flags.set(CallFlags::CANCELLED, true);
-            self.tables.calls[self.id].update_host(&mut self.tables.outbox, CallUpdate::Cancel);
+            self.tables.calls.entries[self.id].apply_event(&mut self.tables.outbox, CallEvent::Cancel);
         }
         // A call that has timed out since then has no unread error.
         if was_ignored {
@@ -155,8 +144,8 @@ impl CallHandle<'_> {
     /// Lets the uploads of a call that keeps its streams outlast a silence of the host, which may not have started it.
     fn update_sender_timeouts(&mut self) {
         let Tables { calls, outbox, config, .. } = self.tables;
-        let call = &calls[self.id];
-        let timeout = if call.keeps_streams() { compute_retention(config, call.timeout) } else { call.timeout };
+        let terms = calls[self.id].terms;
+        let timeout = if terms.keeps_streams() { compute_retention(config, terms.timeout()) } else { terms.timeout() };
         for (stream, _) in calls.list_channels(self.id).filter(|&(_, is_payload)| !is_payload) {
             outbox.push(Task::SetSenderTimeout(stream, timeout));
         }
@@ -168,7 +157,7 @@ impl CallHandle<'_> {
         let Tables { calls, outbox, config, .. } = self.tables;
         let is_pending = calls.entries.get(self.id).is_some_and(Call::is_pending);
         for (stream, is_payload) in calls.list_channels(self.id).filter(|&(_, is_payload)| is_pending || !is_payload) {
-            let is_retained = is_payload && calls[self.id].is_detached();
+            let is_retained = is_payload && calls[self.id].terms.is_detached();
             let timeout = if is_retained { compute_retention(config, timeout) } else { timeout };
             outbox.push(Task::SetStreamTimeout(stream, timeout));
         }

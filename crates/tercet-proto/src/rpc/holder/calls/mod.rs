@@ -16,8 +16,8 @@ use super::call::{Call, Content, Delivery, Evidence, Outcome};
 use super::call_list::SpareLists;
 use super::{HolderTimer, State};
 use crate::io::SessionKey;
+use crate::rpc::call_terms::{CallEvent, CallTerms, Transfer};
 use crate::rpc::compare_counts;
-use crate::rpc::frame::CallFlags;
 use crate::rpc::ids::Position;
 use crate::rpc::message::MAX_INLINE_BYTES;
 use crate::rpc::partition::{Tables, Task};
@@ -121,14 +121,18 @@ impl Tables {
         self.activate_reference(reference);
         let peer = self.references[reference].peer;
         let promise = returns_reference.then(|| self.create_reference(peer, State::Promised));
+        let transfer = match message.payload.len() {
+            _ if !message.streams.is_empty() => Transfer::Streams,
+            ..=MAX_INLINE_BYTES => Transfer::None,
+            _ => Transfer::Payload,
+        };
         let list = &self.references[reference].calls;
         let id = self.calls.entries.insert(Call {
             reference,
             position: list.next_position,
             peer,
             charge,
-            has_streams: !message.streams.is_empty(),
-            has_channels: !message.streams.is_empty() || message.payload.len() > MAX_INLINE_BYTES,
+            terms: CallTerms::new(timeout, self.config.call_timeout, transfer),
             content: Some(Content {
                 method,
                 metadata,
@@ -138,8 +142,6 @@ impl Tables {
                 prerequisites,
             }),
             promise: promise.inspect(|&promise| self.references[promise].handle_count += 1),
-            timeout: timeout.unwrap_or(self.config.call_timeout),
-            has_own_timeout: timeout.is_some(),
             progress_at: self.now,
             clock: CallClock::new(self.now),
             ..Call::default()
@@ -210,10 +212,10 @@ impl Tables {
         compare_counts("pending calls", self.calls.pending_count, pending_count)
     }
 
-    /// Reports an unknown outcome. The call keeps its position.
+    /// Reports an unknown outcome. The call keeps its position, and is sent as cancelled if it is unsent.
     fn abandon_call(&mut self, id: CallId, reason: UnknownReason, stream_error: &StreamError) {
         let Some(call) = self.calls.find_pending(id) else { return };
-        call.flags.set(CallFlags::CANCELLED, true);
+        call.terms.apply_event(CallEvent::Cancel);
         self.fail_call_streams(id, stream_error);
         self.break_promise(id, Evidence::None);
         self.report_outcome(id, Err(CallError::OutcomeUnknown(reason)));
@@ -242,7 +244,7 @@ impl Tables {
         *pending_count -= 1;
         let call = &mut entries[id];
         call.outcome = Outcome::Reported;
-        if let (Err(error), false) = (&result, call.is_ignored) {
+        if let (Err(error), false) = (&result, call.terms.is_ignored()) {
             let Call { reference, position, .. } = *call;
             let is_abandoned = call.delivery != Delivery::Ended;
             unread_errors

@@ -4,9 +4,10 @@ use std::task::Poll;
 use std::time::Duration;
 
 use super::Export;
-use crate::rpc::frame::{CallFlags, CallUpdate, ImportFrame};
+use crate::rpc::call_terms::CallTerms;
+use crate::rpc::frame::{CallUpdate, ImportFrame};
 use crate::rpc::holder::compute_retention;
-use crate::rpc::ids::{CallName, Position, Waiver};
+use crate::rpc::ids::{CallName, Position};
 use crate::rpc::partition::ExportMessage;
 use crate::rpc::session::Context;
 use crate::rpc::session::call_queue::{IncomingCall, QueuedCall, Schedule};
@@ -23,7 +24,7 @@ impl Export {
         queued.lacks_prerequisite = queued.prerequisites.iter().any(is_dropped);
         queued.message.streams.iter().for_each(|&id| _ = self.streams.insert(id));
         queued.update_channels(context);
-        let half_time = queued.call.made_at + queued.call.timeout / 2;
+        let half_time = queued.call.made_at + queued.call.terms.timeout() / 2;
         self.queue.push(&mut context.tables.spare_queues, queued);
         // An overdue call is not dropped at once, since the same packet may detach it.
         self.request_scan(context.now(), half_time);
@@ -54,21 +55,20 @@ impl Export {
             let error = SessionError::ProtocolViolation("unknown call update".to_owned());
             self.fail(context, ReferenceError::Session(error));
         } else if let Some(queued) = self.queue.find_queued(position) {
-            queued.call.apply_update(update);
+            queued.call.terms.apply_update(update);
             queued.awaits_first_update = false;
             queued.update_channels(context);
             match update {
-                CallUpdate::Expire => queued.is_expired = true,
-                CallUpdate::SetTimeout(_) if queued.call.has_streams() => queued.restart_timeout(&context.link),
+                CallUpdate::SetTimeout(_) if queued.call.terms.has_streams() => queued.restart_timeout(&context.link),
                 CallUpdate::SetTimeout(_) => queued.has_fixed_deadline = true,
                 _ => {}
             }
-            let scan_at = queued.deadline().min(queued.call.made_at + queued.call.timeout / 2);
+            let scan_at = queued.deadline().min(queued.call.made_at + queued.call.terms.timeout() / 2);
             self.request_scan(context.now(), scan_at);
         } else if let Some(call) = self.queue.find_running(position) {
             let id = context.create_request_id(CallName { reference: self.number, position });
-            let was_cancelled = call.flags.contains(CallFlags::CANCELLED);
-            call.apply_update(update);
+            let was_cancelled = call.terms.is_cancelled();
+            call.terms.apply_update(update);
             match update {
                 CallUpdate::SetTimeout(_) => {
                     let deadline = call.deadline();
@@ -76,8 +76,9 @@ impl Export {
                     context.tables.outbox.emit(Event::RequestDeadlineChanged(id, deadline));
                 }
                 CallUpdate::Cancel | CallUpdate::Expire if !was_cancelled => {
-                    let elapsed = if matches!(update, CallUpdate::Expire) { call.timeout } else { Duration::ZERO };
-                    if call.has_streams() {
+                    let elapsed =
+                        if matches!(update, CallUpdate::Expire) { call.terms.timeout() } else { Duration::ZERO };
+                    if call.terms.has_streams() {
                         self.busy_since = self.busy_since.max(context.now().saturating_sub(elapsed));
                     }
                     context.tables.outbox.emit(Event::RequestCancelled(id));
@@ -99,7 +100,9 @@ impl Export {
     pub(super) fn cancel_calls(&mut self, context: &mut Context, kept_calls: &[Position]) {
         let max_deadline = context.now() + compute_retention(context.config(), Duration::ZERO);
         let select_update = |call: &IncomingCall| match call.deadline() {
-            _ if call.has_streams() || kept_calls.binary_search(&call.position).is_err() => Some(CallUpdate::Cancel),
+            _ if call.terms.has_streams() || kept_calls.binary_search(&call.position).is_err() => {
+                Some(CallUpdate::Cancel)
+            }
             Some(deadline) if deadline <= max_deadline => None,
             _ => Some(CallUpdate::SetTimeout(max_deadline - call.made_at)),
         };
@@ -117,7 +120,7 @@ impl Export {
 
     pub fn fail_payload(&mut self, context: &mut Context, position: Position, error: &StreamError) {
         let Some(queued) = self.queue.find_queued(position) else { return };
-        let (timeout, is_detached) = (queued.call.timeout, queued.call.is_detached());
+        let (timeout, is_detached) = (queued.call.terms.timeout(), queued.call.terms.is_detached());
         // After a closed port, the holder aborts the payloads of a broken reference, whose calls have not expired.
         let is_port_closed =
             matches!(error, StreamError::Broken(ReferenceError::Session(crate::SessionError::PortClosed(_))));
@@ -140,14 +143,20 @@ impl Export {
             return self.fail(context, ReferenceError::GiftExpired);
         }
         let Some(object) = self.object.as_ref().map(|object| object.key) else { return };
-        let (now, max_deadline) =
-            (context.now(), if queued.call.has_handler_timeout() { Time::MAX } else { queued.deadline() });
-        let IncomingCall { position, timeout, flags, arrived_at, .. } = queued.call;
+        let (now, max_deadline) = (
+            context.now(),
+            if queued.call.terms.starts_timeout_with_handler() { Time::MAX } else { queued.deadline() },
+        );
+        let IncomingCall { position, terms, arrived_at, .. } = queued.call;
         let is_droppable = self.is_droppable(&queued.call);
         if is_droppable {
             let Poll::Ready(is_expired) = self.poll_expired(context) else { return };
             if is_expired {
-                return self.drop_call(context, position, RejectReason::Expired { timeout, blocked_by: None });
+                return self.drop_call(
+                    context,
+                    position,
+                    RejectReason::Expired { timeout: terms.timeout(), blocked_by: None },
+                );
             }
         }
         if self.start_deadline.is_some_and(|deadline| deadline <= now) {
@@ -162,7 +171,7 @@ impl Export {
         if self.queue.queued[0].lacks_prerequisite {
             return self.drop_call(context, position, RejectReason::PrerequisiteDropped);
         }
-        self.queue.queued[0].call.park_streams(context, false);
+        self.queue.queued[0].call.suspend_stream_timeouts(context, false);
         let (method, message, metadata) = self.queue.start_first(schedule, now);
         let deadline = self.queue.blocking_call().and_then(IncomingCall::deadline).map(|time| time.min(max_deadline));
         (self.busy_since, self.is_blocker_reported) = (now, false);
@@ -175,7 +184,7 @@ impl Export {
             method,
             message,
             deadline,
-            is_cancelled: flags.contains(CallFlags::CANCELLED),
+            is_cancelled: terms.is_cancelled(),
             metadata,
             arrived_at: arrived_at.max(self.blocked_until),
             later_call_count: 0,
@@ -186,13 +195,7 @@ impl Export {
     /// Tells the holder of a call that is no longer queued and will not run, and fails the gifts that depend on it.
     /// Only the holder knows whether anyone will read the error, so later calls wait for its decision.
     #[cold]
-    pub fn report_drop(
-        &mut self,
-        context: &mut Context,
-        position: Position,
-        (flags, waiver): (CallFlags, Waiver),
-        reason: RejectReason,
-    ) {
+    pub fn report_drop(&mut self, context: &mut Context, position: Position, terms: &CallTerms, reason: RejectReason) {
         let counters = context.link.counters();
         match reason {
             RejectReason::Expired { .. } => counters.calls_expired += 1,
@@ -202,10 +205,11 @@ impl Export {
             _ => {}
         }
         self.queue.mark_dependents(position);
+        let waiver = terms.get_waiver();
         // The driver may refuse a call after gifts were confirmed behind it. Those that do not require the call prove
         // that the holder skips it, and must not depend on its `Decide`.
         let precedes_gift = self.forks.refuse_dependents(&mut context.tables.outbox, position, waiver);
-        let is_skipped = flags.allows_skip() || waiver != Waiver::NONE || precedes_gift;
+        let is_skipped = terms.allows_skip() || precedes_gift;
         let stops_queue = !is_skipped && self.queue.last_started <= position;
         self.drops.record_drop(position, waiver, stops_queue);
         let call = CallName { reference: self.number, position };
@@ -247,14 +251,14 @@ impl Export {
         // The call may have come through a wormhole, long after the caller's last packet.
         let (position, deadline) = (call.position, call.arrived_at + timeout);
         let cancel_at = deadline.max(self.busy_since + timeout);
-        if cancel_at <= context.now() && !call.flags.contains(CallFlags::CANCELLED) {
+        if cancel_at <= context.now() && !call.terms.is_cancelled() {
             self.cancel_overdue_call(context, position, timeout, true);
         }
         Some([deadline, cancel_at])
     }
 
     fn is_droppable(&self, call: &IncomingCall) -> bool {
-        !call.is_detached() && !self.forks.waits_for(call.position)
+        !call.terms.is_detached() && !self.forks.waits_for(call.position)
     }
 
     pub(super) fn find_blocking_method(&self) -> Option<&MethodName> {
@@ -268,9 +272,9 @@ impl Export {
         let Some(queued) = self.queue.remove_queued(position) else { return };
         let length = queued.missing_payload.map_or(queued.message.payload.len(), |(_, length)| length);
         context.tables.report_dropped_call(&queued.message.payload, length, &reason);
-        let terms = (queued.call.flags, queued.call.waiver);
+        let terms = queued.call.terms;
         discard_call(context, queued);
-        self.report_drop(context, position, terms, reason);
+        self.report_drop(context, position, &terms, reason);
     }
 
     /// Removes the queued calls from `start` on, without answering them.

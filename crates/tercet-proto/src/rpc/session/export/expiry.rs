@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{CallName, Context, Export, ImportFrame, IncomingCall, Position};
 use crate::ReferenceError::CallDropped;
-use crate::rpc::frame::{CallFlags, CallUpdate};
+use crate::rpc::frame::CallUpdate;
 use crate::rpc::partition::Phase;
 use crate::rpc::session::call_queue::QueuedCall;
 use crate::{RejectReason, Time};
@@ -40,13 +40,13 @@ impl Export {
         let queued = &self.queue.queued[0];
         let (now, arrived_at) = (context.now(), queued.call.arrived_at);
         let deadline = match queued.has_fixed_deadline {
-            false if queued.call.has_streams() => {
+            false if queued.call.terms.has_streams() => {
                 queued.deadline().min(self.find_stream_deadline(context, &queued.call))
             }
             _ => queued.deadline(),
         };
         let caller_time = Some(queued.caller_time).filter(|_| queued.has_fixed_deadline && !context.peer.is_ended());
-        let caller_deadline = caller_time.map_or(Time::MAX, |time| time + queued.call.timeout);
+        let caller_deadline = caller_time.map_or(Time::MAX, |time| time + queued.call.terms.timeout());
         if deadline <= now || caller_deadline <= context.link.latest_peer_time() {
             if !self.awaits_update(context, queued) {
                 return Poll::Ready(true);
@@ -57,9 +57,9 @@ impl Export {
         if context.peer.is_ended() {
             // No round trip can confirm the estimate any more. The call must not start late, but may not have expired,
             // so its caller's advance decision lets no later call pass it.
-            let is_expired = queued.has_fixed_deadline && queued.estimated_start + queued.call.timeout <= now;
+            let is_expired = queued.has_fixed_deadline && queued.estimated_start + queued.call.terms.timeout() <= now;
             if is_expired && let Some(queued) = self.queue.find_queued(queued.call.position) {
-                queued.call.flags.set(CallFlags::AWAITED, false);
+                queued.call.terms.require_decision();
             }
             return Poll::Ready(is_expired);
         }
@@ -87,15 +87,16 @@ impl Export {
     fn find_stream_deadline(&self, context: &mut Context, call: &IncomingCall) -> Time {
         let streams = call.attachments.iter().flat_map(|attachments| &attachments.streams);
         let find_start = |&id| context.with_streams(|streams, context| streams.find_timeout_start(context, id));
-        streams.filter_map(find_start).fold(call.made_at.max(self.queue.stream_progress_at), Time::max) + call.timeout
+        streams.filter_map(find_start).fold(call.made_at.max(self.queue.stream_progress_at), Time::max)
+            + call.terms.timeout()
     }
 
     /// Cancels the running calls whose deadlines have passed, since their caller's `Expire` may not arrive.
     pub(super) fn cancel_expired_handlers(&mut self, context: &mut Context) {
         let (now, mut overdue, mut cancel_at) = (context.now(), Vec::new(), Time::MAX);
-        for call in self.queue.running.iter().filter(|call| !call.flags.contains(CallFlags::CANCELLED)) {
+        for call in self.queue.running.iter().filter(|call| !call.terms.is_cancelled()) {
             match call.deadline().unwrap_or(Time::MAX) {
-                deadline if deadline <= now => overdue.push((call.position, call.timeout)),
+                deadline if deadline <= now => overdue.push((call.position, call.terms.timeout())),
                 deadline => cancel_at = cancel_at.min(deadline),
             }
         }
@@ -124,10 +125,11 @@ impl Export {
         let (mut expired, mut is_delayed, mut scan_at) = (Vec::new(), false, Time::MAX);
         for index in 0..self.queue.queued.len() {
             let queued = &self.queue.queued[index];
-            let IncomingCall { position, timeout, made_at, .. } = queued.call;
+            let IncomingCall { position, terms, made_at, .. } = queued.call;
+            let timeout = terms.timeout();
             let half_time = made_at + timeout / 2;
             is_delayed |= half_time <= now;
-            let deadline = match queued.call.is_detached() {
+            let deadline = match queued.call.terms.is_detached() {
                 _ if self.forks.waits_for(position) => Time::MAX,
                 true => match self.check_retention(context, made_at, timeout) {
                     Some(check_at) => check_at,

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use super::{Context, Export};
-use crate::rpc::frame::CallFlags;
 use crate::rpc::holder::compute_retention;
 use crate::rpc::partition::ExportMessage;
 use crate::timers::PROBE_INTERVAL;
@@ -47,8 +46,8 @@ impl Export {
             (Some(parent), _) => return parent.report,
             _ if self.queue.blocking_call().is_none() && !self.queue.queued.is_empty() => now,
             // Only its caller knows the deadline of a call with streams, and reports when that has passed.
-            (None, Some(call)) if call.has_streams() && !call.flags.contains(CallFlags::CANCELLED) => now,
-            (None, Some(call)) => now.min(self.busy_since + call.timeout),
+            (None, Some(call)) if call.terms.has_streams() && !call.terms.is_cancelled() => now,
+            (None, Some(call)) => now.min(self.busy_since + call.terms.timeout()),
             (None, None) => self.busy_since,
         };
         BusyReport { time: now, busy_until }

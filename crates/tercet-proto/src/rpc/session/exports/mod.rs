@@ -111,8 +111,9 @@ impl Exports {
         let calls = self
             .entries
             .values()
-            .flat_map(|export| export.queue.queued.iter().rev().skip_while(|queued| !queued.call.is_detached()));
-        let critical_calls = calls.filter(|queued| !queued.call.is_detached() && !queued.call.flags.allows_skip());
+            .flat_map(|export| export.queue.queued.iter().rev().skip_while(|queued| !queued.call.terms.is_detached()));
+        let critical_calls =
+            calls.filter(|queued| !queued.call.terms.is_detached() && !queued.call.terms.allows_skip());
         critical_calls.map(QueuedCall::deadline).min()
     }
 

@@ -2,7 +2,7 @@
 
 use super::{Context, Export};
 use crate::error::truncate_text;
-use crate::rpc::frame::{CallFlags, ImportFrame};
+use crate::rpc::frame::ImportFrame;
 use crate::rpc::holder::Offer;
 use crate::rpc::ids::CallName;
 use crate::rpc::message::{Descriptor, Message, Payload, compute_charge, count_descriptor_bytes};
@@ -71,9 +71,9 @@ impl ActiveSession<'_> {
 #[inline]
 fn invalidate_late_result(context: &mut Context, name: CallName, call: &mut IncomingCall) {
     let is_overdue = call.deadline().is_some_and(|deadline| deadline <= context.now());
-    call.resolves_promise &= !is_overdue && !call.flags.contains(CallFlags::CANCELLED);
+    call.resolves_promise &= !is_overdue && !call.terms.is_cancelled();
     if is_overdue {
-        context.send(&ImportFrame::Overdue { call: name, timeout: call.timeout, is_for_gift: false });
+        context.send(&ImportFrame::Overdue { call: name, timeout: call.terms.timeout(), is_for_gift: false });
     }
 }
 
@@ -91,7 +91,7 @@ fn send_reply(
     context.announce_lengths(&reply.streams);
     let report = create_report(context, call);
     context.send_data(&ImportFrame::Reply { call: name, resolves_promise: call.resolves_promise, message, report });
-    let terms = create_stream_terms(name.reference, true, call.timeout);
+    let terms = create_stream_terms(name.reference, true, call.terms.timeout());
     for &stream in &reply.streams {
         let owner = StreamOwner::Export(name.reference);
         context.open_channel(ChannelKind::SendStream(stream), terms, owner);
@@ -155,7 +155,7 @@ fn admit_large_reply(
     has_gifts: bool,
 ) -> Result<(), CallError> {
     let has_attachments = has_gifts || !reply.streams.is_empty();
-    if context.peer.is_ended() || (call.is_detached() && !call.flags.contains(CallFlags::AWAITED) && !has_attachments) {
+    if context.peer.is_ended() || (!call.terms.needs_result() && !has_attachments) {
         // Nobody will read it.
         reply.payload = Vec::new();
         return Ok(());
@@ -181,7 +181,7 @@ fn send_error(context: &mut Context, export: &mut Export, name: CallName, call: 
             context.peer.backoff_end = compute_backoff_end(context.now(), delay);
             context.link.counters().calls_handled -= 1;
         }
-        export.report_drop(context, call.position, (call.flags, call.waiver), reason);
+        export.report_drop(context, call.position, &call.terms, reason);
     } else {
         context.send(&ImportFrame::Failure { call: name, error, report: create_report(context, call) });
     }

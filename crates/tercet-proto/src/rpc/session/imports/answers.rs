@@ -198,7 +198,7 @@ fn handle_reply(
         }
         result.references.extend(receive_references(context, &mut message));
     }
-    let terms = create_stream_terms(call.reference, false, context.tables.calls[id].timeout);
+    let terms = create_stream_terms(call.reference, false, context.tables.calls[id].terms.timeout());
     for _ in 0..message.stream_count {
         let stream = context.open_channel(ChannelKind::RecvStream, terms, StreamOwner::Call(id));
         context.tables.add_channel(id, stream, None);
@@ -235,7 +235,7 @@ fn handle_dropped(context: &mut Context, call: CallName, reason: RejectReason, s
     let waiver = held.calls.create_waiver(false);
     let last_expiry = if held.conditional_gift_count > 0 { Time::MAX } else { held.import.certificates.last_expiry };
     // A host confirms first. Any other callee could not fail the gifts behind the call.
-    let must_break = refused.is_ignored || held.handoff.speculation.is_some();
+    let must_break = refused.terms.is_ignored() || held.handoff.speculation.is_some();
     let error = if let RejectReason::Limit(error) = reason { error.into() } else { ReferenceError::CallDropped };
     context.tables.end_call(id, Err(CallError::NotExecuted(reason)));
     let decision = ExportFrame::Decide { call, is_skipped: !must_break, waiver, last_expiry };

@@ -2,7 +2,7 @@
 
 use super::wormhole::mark_wormhole_end;
 use super::{Context, clear_target, find_number, insert_import};
-use crate::rpc::frame::{CallFlags, CallFrame, CallUpdate, ExportFrame};
+use crate::rpc::frame::{CallFlags, CallFrame, ExportFrame};
 use crate::rpc::holder::{Call, Content, FencedGift, State};
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::rpc::message::{Descriptor, Message, Payload, count_descriptor_bytes};
@@ -53,7 +53,7 @@ pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Opti
 pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gifts: Vec<Descriptor>) -> Option<()> {
     let (number, reference) = (find_number(context, id)?, &mut context.tables.references[id]);
     let (call, is_confirmed) = (reference.calls.first_unsent()?, reference.is_confirmed());
-    let Call { position, charge, promise, mut flags, waiver, timeout, progress_at, .. } = context.tables.calls[call];
+    let Call { position, charge, promise, terms, progress_at, .. } = context.tables.calls[call];
     // `request_credit` has let such a call pass as one without channels.
     let is_inline_only = reference.is_recallable() || context.peer.info().is_none();
     let is_replayable = !is_confirmed && context.link.is_before_first_message();
@@ -61,13 +61,11 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
     context.imports.credit.acquire(&mut reference.import, credit);
     context.imports.backoff.iter_mut().for_each(|backoff| backoff.record_send(context.tables.now));
     skip_to(context, id, name);
-    let is_delivery_required = flags.contains(CallFlags::DETACHED) || context.tables.calls[call].delays_drain;
+    let is_delivery_required = terms.is_detached() || context.tables.calls[call].delays_drain;
     let content = context.tables.transmit_call(call, credit, is_replayable);
 
-    let counts_progress = context.tables.calls[call].counts_progress();
+    let (mut flags, update) = terms.encode_flags();
     flags.set(CallFlags::ACCEPTS, is_confirmed);
-    flags.set(CallFlags::HAS_DEFAULT_TIMEOUT, !context.tables.calls[call].has_own_timeout);
-    flags.set(CallFlags::COUNTS_PROGRESS, counts_progress);
     let promise = promise.filter(|&promise| context.tables.references[promise].is_promise());
     let promise_number = promise.map(|_| context.imports.allocate_number());
     let payload = Payload::new(&content.payload, |length| is_inline_only || context.link.admit_message(length));
@@ -78,8 +76,8 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
         reference: number,
         method: &content.method,
         flags,
-        timeout,
-        made_at: if counts_progress { context.now() } else { progress_at },
+        timeout: terms.timeout(),
+        made_at: if terms.counts_progress() { context.now() } else { progress_at },
         promise: promise_number,
         metadata: &content.metadata,
         message: Message { references: gifts, stream_count: content.streams.len(), payload },
@@ -91,7 +89,7 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
     if is_delivery_required {
         context.peer.require_delivery(&context.link);
     }
-    if let Some(update) = waiver.map(CallUpdate::Waive) {
+    if let Some(update) = update {
         context.send(&ExportFrame::UpdateCall { call: name, update });
     }
     if has_payload_channel || !content.streams.is_empty() {
@@ -111,9 +109,9 @@ fn request_credit(context: &mut Context, id: ReferenceId, call: CallId) -> bool 
         State::Confirmed { .. } => false,
         // Gifts and streams cannot be taken back from a callee that turns out not to be the host.
         State::Promised | State::Unconfirmed { .. } if reference.is_recallable() => {
-            call.has_channels || !call.gifts().is_empty()
+            call.terms.has_transfer() || !call.gifts().is_empty()
         }
-        State::Unconfirmed { .. } => call.has_channels && context.peer.info().is_none(),
+        State::Unconfirmed { .. } => call.terms.has_transfer() && context.peer.info().is_none(),
         _ => true,
     };
     if must_wait {
@@ -150,18 +148,18 @@ fn send_before_gifts(context: &mut Context, id: ReferenceId, frame: &ExportFrame
 }
 
 fn open_channels(context: &mut Context, number: ReferenceNumber, id: CallId, content: Content, has_payload: bool) {
-    let Call { flags, timeout, .. } = context.tables.calls[id];
-    let terms = create_stream_terms(number, false, timeout);
-    let keeps_streams = context.tables.calls[id].keeps_streams();
-    let stream_terms = if keeps_streams { create_argument_terms(context.config(), terms, flags) } else { terms };
+    let call_terms = context.tables.calls[id].terms;
+    let terms = create_stream_terms(number, false, call_terms.timeout());
+    let argument_terms = create_argument_terms(context.config(), terms, &call_terms);
+    let stream_terms = if call_terms.keeps_streams() { argument_terms } else { terms };
     for stream in content.streams {
         context.open_channel(ChannelKind::SendStream(stream), stream_terms, StreamOwner::Call(id));
         context.tables.add_channel(id, stream, None);
     }
     if has_payload {
-        let (length, terms) = (content.payload.len(), create_argument_terms(context.config(), terms, flags));
+        let length = content.payload.len();
         let kind = ChannelKind::SendPayload(content.payload.into(), PayloadKind::Arguments);
-        let stream = context.open_channel(kind, terms, StreamOwner::Call(id));
+        let stream = context.open_channel(kind, argument_terms, StreamOwner::Call(id));
         context.tables.add_channel(id, stream, Some(length));
     }
 }
