@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::call_terms::CallTerms;
 use super::certificate::Claims;
-use super::ids::{CallName, PlaceholderNumber, Position, ReferenceNumber, Serial, Waiver};
+use super::ids::{CallName, DependencyRelease, PlaceholderNumber, Position, ReferenceNumber, Serial};
 use super::message::{Descriptor, MAX_ENCODED_MESSAGE_BYTES, Message};
 use crate::config::KIB;
 use crate::crypto::{Secret, Tag};
@@ -93,7 +93,7 @@ define_wire_enum! {
         /// The wormhole of an earlier `Redeem`.
         13 => Wormhole { reference: ReferenceNumber, serial: Serial, bytes: &'a [u8] },
         /// Answers each `Dropped` frame. The calls that it has stopped start if `is_skipped`, and otherwise never.
-        14 => Decide { call: CallName, is_skipped: bool, waiver: Waiver, last_expiry: Time },
+        14 => Decide { call: CallName, is_skipped: bool, dependency_release: DependencyRelease, last_expiry: Time },
         /// The holder has broken the reference from this call on, and has sent each earlier call that is to run.
         15 => Truncate(call: CallName),
     }
@@ -221,7 +221,7 @@ define_wire_enum! {
         /// Sets [`CallFlags::AWAITED`].
         5 => Await,
         /// Also lets later calls start without this one.
-        6 => Waive(waiver: Waiver),
+        6 => ReleaseDependents(dependency_release: DependencyRelease),
         /// Names an unsent, detached call with this timeout, which has waited for its whole retention.
         7 => CheckRetention(timeout: Duration),
         _ => Unknown,

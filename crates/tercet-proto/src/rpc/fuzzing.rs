@@ -1,7 +1,7 @@
 //! Access to internals for the simulator and the targets in `fuzz/`. These functions violate the protocol.
 
 use super::frame::{ExportFrame, Frame, ImportFrame, encode_with_prefix};
-use super::holder::Evidence;
+use super::holder::ExecutionBound;
 use super::ids::PlaceholderNumber;
 use super::message::Descriptor;
 use super::session::imports;
@@ -83,7 +83,9 @@ pub fn has_promise_gifts(recipient: &Endpoint) -> bool {
 fn list_promise_gifts(recipient: &Endpoint) -> Vec<(SessionKey, PlaceholderNumber)> {
     let tables = &recipient.0.tables;
     let gifts = tables.references.iter().filter(|(_, held)| held.handoff.speculation.is_some());
-    gifts.filter_map(|(id, held)| held.handoff.placeholder.filter(|_| tables.may_any_run(id, Evidence::None))).collect()
+    gifts
+        .filter_map(|(id, held)| held.handoff.placeholder.filter(|_| tables.may_any_run(id, ExecutionBound::None)))
+        .collect()
 }
 
 fn list_sessions(endpoint: &Endpoint) -> impl Iterator<Item = (SessionKey, &SessionInfo)> {

@@ -85,7 +85,7 @@ wire_struct!(CallName { reference, position });
 pub(super) struct Fence {
     /// Calls at lower positions run before any call through the gift.
     pub end: Position,
-    /// Some of those calls had no answer and no waiver, so the gift fails if the host drops one.
+    /// Some of those calls had no answer and no dependency release, so the gift fails if the host drops one.
     pub is_conditional: bool,
 }
 
@@ -95,8 +95,8 @@ impl Fence {
     const CONDITIONAL_BIT: u64 = 1 << 62;
 
     /// Whether the gift must not run without the call at `position`.
-    pub fn requires_call(self, position: Position, waiver: Waiver) -> bool {
-        self.is_conditional && position < self.end && self.end <= waiver.last_fence
+    pub fn requires_call(self, position: Position, dependency_release: DependencyRelease) -> bool {
+        self.is_conditional && position < self.end && self.end <= dependency_release.last_fence
     }
 }
 
@@ -113,16 +113,16 @@ impl Wire<'_> for Fence {
 
 /// Lets later gifts run without a call, because the program has cancelled it or read its error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct Waiver {
-    /// The end of the last fence before the waiver.
+pub(super) struct DependencyRelease {
+    /// The end of the last fence before the dependency release.
     pub last_fence: Position,
 }
 
-impl Waiver {
+impl DependencyRelease {
     pub const NONE: Self = Self { last_fence: Position(u64::MAX) };
 }
 
-wire_struct!(Waiver { last_fence });
+wire_struct!(DependencyRelease { last_fence });
 
 /// The name of a held reference in a session of its own partition.
 #[derive(Clone, Copy, PartialEq, Eq)]

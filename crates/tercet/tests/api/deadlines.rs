@@ -173,7 +173,7 @@ trait Relay {
         let (pipelined, call) = (call.pipeline(), keeps_call.then_some(call));
         pipelined.closed().await;
         drop(call);
-        // This gift is usually made before the host reports the drop, so it needs the call's waiver.
+        // This gift is usually made before the host reports the drop, so it needs the call's dependency release.
         let certificate = target.issue_certificate(context.node().id()).await.unwrap();
         barrier.append_after_permit(0).await?;
         context.node().redeem::<ServiceRef>(certificate).append(3).await?;

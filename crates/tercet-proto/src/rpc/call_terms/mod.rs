@@ -9,7 +9,7 @@ mod tests;
 use std::time::Duration;
 
 use super::frame::{CallFlags, CallUpdate};
-use super::ids::Waiver;
+use super::ids::DependencyRelease;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct CallTerms {
@@ -37,7 +37,7 @@ enum CallerState {
     /// The program waits again, so a refusal does not break the reference. It is `Suspended` for the host.
     Resumed,
     /// The program has cancelled the call or read its error, so later calls and gifts do not depend on it.
-    Waived(Waiver),
+    DependentsReleased(DependencyRelease),
 }
 
 /// Only advances.
@@ -84,7 +84,7 @@ pub(super) enum CallEvent {
     /// The deadline has passed.
     Expire,
     /// The program has cancelled the call or read its error.
-    Waive(Waiver),
+    ReleaseDependents(DependencyRelease),
 }
 
 /// The transitions.
@@ -111,7 +111,9 @@ impl CallTerms {
             (CallEvent::SetTimeout(timeout), _) => (None, Some(CallUpdate::SetTimeout(timeout))),
             (CallEvent::Cancel, _) => (None, Some(CallUpdate::Cancel)),
             (CallEvent::Expire, _) if !self.starts_timeout_with_handler() => (None, Some(CallUpdate::Expire)),
-            (CallEvent::Waive(waiver), _) if self.is_waivable() => (None, Some(CallUpdate::Waive(waiver))),
+            (CallEvent::ReleaseDependents(dependency_release), _) if self.can_release_dependents() => {
+                (None, Some(CallUpdate::ReleaseDependents(dependency_release)))
+            }
             _ => (None, None),
         };
         update.into_iter().for_each(|update| self.apply_update(update));
@@ -128,7 +130,9 @@ impl CallTerms {
             (CallUpdate::Await, Detached) => self.caller_state = Suspended,
             (CallUpdate::Detach | CallUpdate::RetractSkip, Undecided | Polled) => self.caller_state = Detached,
             (CallUpdate::Detach | CallUpdate::RetractSkip, Awaiting) => self.caller_state = Suspended,
-            (CallUpdate::Waive(waiver), _) => self.caller_state = Waived(waiver),
+            (CallUpdate::ReleaseDependents(dependency_release), _) => {
+                self.caller_state = DependentsReleased(dependency_release)
+            }
             (CallUpdate::SetTimeout(timeout), _) => {
                 (self.timeout, self.timeout_kind) = (timeout, TimeoutKind::Explicit)
             }
@@ -161,7 +165,9 @@ impl CallTerms {
             CallerState::Awaiting => (CallFlags::AWAITED, None),
             CallerState::Detached => (CallFlags::DETACHED, None),
             CallerState::Suspended | CallerState::Resumed => (CallFlags::DETACHED | CallFlags::AWAITED, None),
-            CallerState::Waived(waiver) => (CallFlags::empty(), Some(CallUpdate::Waive(waiver))),
+            CallerState::DependentsReleased(dependency_release) => {
+                (CallFlags::empty(), Some(CallUpdate::ReleaseDependents(dependency_release)))
+            }
         };
         flags.set(CallFlags::CANCELLED, self.is_cancelled());
         flags.set(CallFlags::COUNTS_PROGRESS, self.counts_progress());
@@ -210,7 +216,7 @@ impl CallTerms {
 
     /// Whether the holder has decided in advance that later calls may run without this one.
     pub fn allows_skip(&self) -> bool {
-        matches!(self.caller_state, CallerState::Awaiting | CallerState::Waived(_))
+        matches!(self.caller_state, CallerState::Awaiting | CallerState::DependentsReleased(_))
     }
 
     pub fn needs_result(&self) -> bool {
@@ -218,8 +224,12 @@ impl CallTerms {
     }
 
     /// Returns which gifts depend on the call.
-    pub fn get_waiver(&self) -> Waiver {
-        if let CallerState::Waived(waiver) = self.caller_state { waiver } else { Waiver::NONE }
+    pub fn get_dependency_release(&self) -> DependencyRelease {
+        if let CallerState::DependentsReleased(dependency_release) = self.caller_state {
+            dependency_release
+        } else {
+            DependencyRelease::NONE
+        }
     }
 
     /// Whether no timeout runs at the host until the handler starts, because nobody waits for the call or has chosen one.
@@ -249,8 +259,8 @@ impl CallTerms {
         matches!(self.caller_state, CallerState::Detached | CallerState::Suspended)
     }
 
-    pub fn is_waivable(&self) -> bool {
-        !self.is_ignored() && !matches!(self.caller_state, CallerState::Waived(_))
+    pub fn can_release_dependents(&self) -> bool {
+        !self.is_ignored() && !matches!(self.caller_state, CallerState::DependentsReleased(_))
     }
 
     /// Whether only the host times out the call's streams.

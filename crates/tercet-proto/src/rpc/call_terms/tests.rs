@@ -14,7 +14,7 @@ const EVENTS: [CallEvent; 8] = [
     CallEvent::SetTimeout(Duration::from_secs(1)),
     CallEvent::Cancel,
     CallEvent::Expire,
-    CallEvent::Waive(Waiver { last_fence: Position(3) }),
+    CallEvent::ReleaseDependents(DependencyRelease { last_fence: Position(3) }),
 ];
 
 /// Returns the host's copy of a call that is sent now.
@@ -27,7 +27,7 @@ fn send_call(holder: &CallTerms) -> CallTerms {
 
 /// Lists everything on which the two ends must agree.
 fn describe_shared_terms(terms: &CallTerms) -> impl PartialEq + std::fmt::Debug + use<> {
-    let order = (terms.is_detached(), terms.allows_skip(), terms.get_waiver(), terms.needs_result());
+    let order = (terms.is_detached(), terms.allows_skip(), terms.get_dependency_release(), terms.needs_result());
     (order, terms.timeout(), terms.suspends_timeouts(), terms.starts_timeout_with_handler(), terms.is_cancelled())
 }
 
@@ -40,18 +40,21 @@ fn check_state(holder: &CallTerms, host: &CallTerms) {
 }
 
 fn check_transition(before: &CallTerms, event: CallEvent, after: &CallTerms) {
-    let is_waived = |terms: &CallTerms| terms.get_waiver() != Waiver::NONE;
+    let is_released = |terms: &CallTerms| terms.get_dependency_release() != DependencyRelease::NONE;
     assert!(before.cancellation <= after.cancellation);
-    assert!(!is_waived(before) || before.caller_state == after.caller_state, "a gift may already rely on a waiver");
+    assert!(
+        !is_released(before) || before.caller_state == after.caller_state,
+        "a gift may already rely on a dependency release"
+    );
     match event {
         CallEvent::Poll { .. } => assert!(!after.is_ignored() && before.is_detached() == after.is_detached()),
-        CallEvent::Detach => assert!(after.is_ignored() || is_waived(before)),
+        CallEvent::Detach => assert!(after.is_ignored() || is_released(before)),
         CallEvent::KeepResult => assert!(after.needs_result() && before.is_ignored() == after.is_ignored()),
         CallEvent::SetTimeout(timeout) => assert!(after.timeout() == timeout && !after.suspends_timeouts()),
         CallEvent::Cancel => assert!(after.is_cancelled() && before.caller_state == after.caller_state),
         CallEvent::Expire if before.starts_timeout_with_handler() => assert_eq!(before, after),
         CallEvent::Expire => assert!(after.is_expired() && (after.is_ignored() || !after.counts_progress())),
-        CallEvent::Waive(_) => assert_eq!(is_waived(after), !before.is_ignored()),
+        CallEvent::ReleaseDependents(_) => assert_eq!(is_released(after), !before.is_ignored()),
     }
 }
 

@@ -77,7 +77,7 @@ pub(in crate::rpc) struct Content {
 
 /// What is known about the calls that were sent on a reference that breaks.
 #[derive(Clone, Copy, PartialEq)]
-pub(in crate::rpc) enum Evidence {
+pub(in crate::rpc) enum ExecutionBound {
     /// Any of them may run.
     None,
     /// Only those in the session's first message may run, through another copy of it.
@@ -86,7 +86,7 @@ pub(in crate::rpc) enum Evidence {
     FirstUnstarted(Position),
 }
 
-impl Evidence {
+impl ExecutionBound {
     pub const NONE_STARTED: Self = Self::FirstUnstarted(Position(0));
 }
 
@@ -130,12 +130,12 @@ impl Call {
         matches!(self.delivery, Delivery::Sent { implies_accept: false, .. })
     }
 
-    pub(super) fn may_run(&self, evidence: Evidence) -> bool {
+    pub(super) fn may_run(&self, bound: ExecutionBound) -> bool {
         let Delivery::Sent { is_replayable, .. } = self.delivery else { return false };
-        match evidence {
-            Evidence::None => true,
-            Evidence::OnlyFirstMessage => is_replayable,
-            Evidence::FirstUnstarted(position) => self.position < position,
+        match bound {
+            ExecutionBound::None => true,
+            ExecutionBound::OnlyFirstMessage => is_replayable,
+            ExecutionBound::FirstUnstarted(position) => self.position < position,
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use super::call::Call;
 use super::truncation::Truncation;
-use crate::rpc::ids::{Fence, Position, Waiver};
+use crate::rpc::ids::{DependencyRelease, Fence, Position};
 use crate::rpc::spare::SpareBuffers;
 use crate::{CallId, MethodName, Time};
 
@@ -21,10 +21,10 @@ pub(in crate::rpc) struct CallList {
     pub next_position: Position,
     /// No call before it lacks an outcome.
     first_pending: Position,
-    /// The entries without a waiver.
+    /// The entries without a dependency release.
     required_count: usize,
-    /// No call or conditional fence has followed the latest waiver.
-    has_new_waiver: bool,
+    /// No call or conditional fence has followed the latest dependency release.
+    has_new_dependency_release: bool,
     /// The calls that never run and whose errors the program has not read.
     pub unread_drop_count: usize,
     pub truncation: Option<Box<Truncation>>,
@@ -50,7 +50,7 @@ impl CallList {
         self.next_position = self.next_position.next();
         self.byte_count += charge;
         self.required_count += 1;
-        self.has_new_waiver = false;
+        self.has_new_dependency_release = false;
     }
 
     #[inline]
@@ -62,7 +62,7 @@ impl CallList {
             false => self.gap_end = self.gap_end.max(call.position.next()),
         }
         self.byte_count -= call.charge;
-        self.required_count -= usize::from(call.terms.get_waiver() == Waiver::NONE);
+        self.required_count -= usize::from(call.terms.get_dependency_release() == DependencyRelease::NONE);
         // A giver holds many references that it rarely calls.
         if self.entries.is_empty() {
             let capacity = self.entries.capacity();
@@ -106,10 +106,10 @@ impl CallList {
     }
 
     /// The caller must send the result to the host before any later call or fence.
-    pub fn create_waiver(&mut self, is_listed: bool) -> Waiver {
+    pub fn create_dependency_release(&mut self, is_listed: bool) -> DependencyRelease {
         self.required_count -= usize::from(is_listed);
-        self.has_new_waiver = true;
-        Waiver { last_fence: self.last_fence }
+        self.has_new_dependency_release = true;
+        DependencyRelease { last_fence: self.last_fence }
     }
 
     pub(super) fn create_fence(&mut self) -> Fence {
@@ -117,8 +117,8 @@ impl CallList {
             return Fence::FAILED;
         }
         let is_conditional = self.required_count > 0;
-        // The host reaches an unused position only after the waivers, and tells this gift from those before them.
-        if is_conditional && std::mem::take(&mut self.has_new_waiver) {
+        // The host reaches an unused position only after those updates, and tells this gift from the ones before them.
+        if is_conditional && std::mem::take(&mut self.has_new_dependency_release) {
             self.next_position = self.next_position.next();
         }
         self.last_fence = self.next_position;

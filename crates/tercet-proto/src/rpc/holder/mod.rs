@@ -17,7 +17,7 @@ mod revokers;
 mod truncation;
 
 pub(super) use self::budget::CallBudgets;
-pub(super) use self::call::{Call, Content, Evidence};
+pub(super) use self::call::{Call, Content, ExecutionBound};
 pub use self::calls::CallHandle;
 pub(super) use self::calls::{Calls, compute_retention};
 pub(super) use self::capability::{Capability, Dial, Origin};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::crypto::Tag;
 use crate::io::SessionKey;
 use crate::rpc::frame::{CallUpdate, RevokedSerials};
-use crate::rpc::holder::{DeferredGift, Evidence, FencedGift, Import, Offer};
+use crate::rpc::holder::{DeferredGift, ExecutionBound, FencedGift, Import, Offer};
 use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial, SessionAddress};
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::session::{BusyReport, Fork, Parent, Redemption};
@@ -26,7 +26,7 @@ pub(in crate::rpc) enum Task {
     ConfirmSession(SessionKey),
     ExpireHandoff(ReferenceId),
     /// Also releases the handle of the promise's call.
-    BreakPromise(ReferenceId, Evidence),
+    BreakPromise(ReferenceId, ExecutionBound),
     /// Continues the gift of a promise with its giver's answer.
     ApplyFallback {
         id: ReferenceId,

@@ -19,7 +19,7 @@ use self::sessions::Sessions;
 pub use self::tables::Phase;
 pub(super) use self::tables::{Tables, TimerKey};
 use super::frame::{CallUpdate, ExportFrame};
-use super::holder::{Evidence, State};
+use super::holder::{ExecutionBound, State};
 use super::ids::CallName;
 use super::node::{NodeState, Rights};
 use super::session::{
@@ -177,10 +177,10 @@ impl Partition {
             Task::ConfirmSession(key) => routing::handle_confirmed_session(self, key),
             Task::ExpireHandoff(id) => {
                 let error = ReferenceError::handoff_timeout(self.tables.config.handoff_timeout, self.describe_peer(id));
-                self.break_reference(id, error, Evidence::None);
+                self.break_reference(id, error, ExecutionBound::None);
             }
-            Task::BreakPromise(id, evidence) => {
-                self.break_reference(id, ReferenceError::PipelineFailed, evidence);
+            Task::BreakPromise(id, bound) => {
+                self.break_reference(id, ReferenceError::PipelineFailed, bound);
                 self.tables.release_reference(id);
             }
             Task::ApplyFallback { id, fallback } => {
@@ -233,7 +233,11 @@ impl Partition {
             // A release would discard those calls. The end of the session, which follows, breaks the reference.
             return;
         } else if is_closed && (reference.error().is_none() || reference.calls.sent().next().is_some()) {
-            return self.break_reference(id, ReferenceError::Session(SessionError::LocalShutdown), Evidence::None);
+            return self.break_reference(
+                id,
+                ReferenceError::Session(SessionError::LocalShutdown),
+                ExecutionBound::None,
+            );
         } else if is_closed && matches!(reference.state, State::Failing(_)) {
             return self.tables.fail_reference(id, ReferenceError::Session(SessionError::LocalShutdown), Time::MAX);
         } else if reference.capability().is_some() && (!reference.is_unused() || !reference.calls.is_empty()) {
@@ -251,21 +255,21 @@ impl Partition {
         }
         giving::resolve_deferred_gifts(self, id);
         if let Some(error) = self.tables.find_completed_truncation(id) {
-            self.break_reference(id, error, Evidence::None);
+            self.break_reference(id, error, ExecutionBound::None);
         }
         self.tables.wake_reference_waiter(id);
         self.tables.remove_if_unused(id);
     }
 
     #[cold]
-    fn break_reference(&mut self, id: ReferenceId, error: ReferenceError, evidence: Evidence) {
+    fn break_reference(&mut self, id: ReferenceId, error: ReferenceError, bound: ExecutionBound) {
         self.tables.end_speculation(id);
         let reference = &self.tables.references[id];
         let Some(route) = reference.route else {
-            let is_unknown = reference.is_promise() && evidence == Evidence::None;
+            let is_unknown = reference.is_promise() && bound == ExecutionBound::None;
             return self.tables.fail_reference(id, error, if is_unknown { Time::MAX } else { Time::ZERO });
         };
-        self.update_context(route.session, |context| imports::fail_import(context, id, error, evidence));
+        self.update_context(route.session, |context| imports::fail_import(context, id, error, bound));
     }
 
     /// Describes the node that an unconfirmed reference waits for.

@@ -5,19 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::Time;
 use crate::lazy_box::Empty;
 use crate::rpc::frame::ImportFrame;
-use crate::rpc::ids::{Fence, Position, Waiver};
+use crate::rpc::ids::{DependencyRelease, Fence, Position};
 
 /// The memory of one record.
 pub(super) const DROP_BYTES: usize = 64;
 
 #[derive(Default)]
 pub(in crate::rpc) struct DropLog {
-    undecided: BTreeMap<Position, Waiver>,
+    undecided: BTreeMap<Position, DependencyRelease>,
     /// The undecided drops behind which no call starts.
     stops: BTreeSet<Position>,
-    /// The decided drops that some gift requires, with the time from which no such gift can be redeemed. The waivers
+    /// The decided drops that some gift requires, with the time from which no such gift can be redeemed. Their fences
     /// ascend, since a drop that fails only the gifts of an earlier one needs no record.
-    decided: BTreeMap<Position, (Waiver, Time)>,
+    decided: BTreeMap<Position, (DependencyRelease, Time)>,
     /// The `Dropped` frames that must follow the export's `Confirm` or `Break`.
     pub withheld: Vec<ImportFrame<'static>>,
 }
@@ -45,30 +45,34 @@ impl DropLog {
         self.stops.first().copied()
     }
 
-    pub fn record_drop(&mut self, position: Position, waiver: Waiver, stops_queue: bool) {
-        self.undecided.insert(position, waiver);
+    pub fn record_drop(&mut self, position: Position, dependency_release: DependencyRelease, stops_queue: bool) {
+        self.undecided.insert(position, dependency_release);
         if stops_queue {
             self.stops.insert(position);
         }
     }
 
     /// Returns whether the drop had stopped the queue.
-    pub fn apply_waiver(&mut self, position: Position, waiver: Waiver) -> bool {
-        self.undecided.entry(position).and_modify(|earlier| *earlier = waiver.min(*earlier));
+    pub fn apply_dependency_release(&mut self, position: Position, dependency_release: DependencyRelease) -> bool {
+        self.undecided.entry(position).and_modify(|earlier| *earlier = dependency_release.min(*earlier));
         self.stops.remove(&position)
     }
 
     /// Keeps the drop until `expiry` if a gift requires it. Returns whether it had stopped the queue.
-    pub fn apply_decision(&mut self, position: Position, waiver: Waiver, expiry: Time) -> bool {
-        let was_stopped = self.apply_waiver(position, waiver);
-        let Some(waiver) = self.undecided.remove(&position) else { return false };
+    pub fn apply_decision(&mut self, position: Position, dependency_release: DependencyRelease, expiry: Time) -> bool {
+        let was_stopped = self.apply_dependency_release(position, dependency_release);
+        let Some(dependency_release) = self.undecided.remove(&position) else { return false };
         // The gifts that were unsent at an earlier decision may have their certificates by now.
         self.decided.values_mut().rev().take_while(|record| expiry < record.1).for_each(|record| record.1 = expiry);
-        if position < waiver.last_fence && self.find_waiver_before(position) < Some(waiver) {
-            while let Some((&later, _)) = self.decided.range(position..).next().filter(|(_, later)| later.0 <= waiver) {
+        if position < dependency_release.last_fence
+            && self.find_dependency_release_before(position) < Some(dependency_release)
+        {
+            while let Some((&later, _)) =
+                self.decided.range(position..).next().filter(|(_, later)| later.0 <= dependency_release)
+            {
                 self.decided.remove(&later);
             }
-            self.decided.insert(position, (waiver, expiry));
+            self.decided.insert(position, (dependency_release, expiry));
         }
         was_stopped
     }
@@ -86,13 +90,15 @@ impl DropLog {
 
     /// Whether the gift with `fence` requires a call that was dropped.
     pub fn affects(&self, fence: Fence) -> bool {
-        let decided = self.find_waiver_before(fence.end);
-        let mut waivers = decided.iter().chain(self.undecided.range(..fence.end).map(|(_, waiver)| waiver));
-        fence == Fence::FAILED || waivers.any(|&waiver| fence.requires_call(Position(0), waiver))
+        let decided = self.find_dependency_release_before(fence.end);
+        let mut dependency_releases =
+            decided.iter().chain(self.undecided.range(..fence.end).map(|(_, dependency_release)| dependency_release));
+        fence == Fence::FAILED
+            || dependency_releases.any(|&dependency_release| fence.requires_call(Position(0), dependency_release))
     }
 
-    fn find_waiver_before(&self, end: Position) -> Option<Waiver> {
-        self.decided.range(..end).next_back().map(|(_, &(waiver, _))| waiver)
+    fn find_dependency_release_before(&self, end: Position) -> Option<DependencyRelease> {
+        self.decided.range(..end).next_back().map(|(_, &(dependency_release, _))| dependency_release)
     }
 }
 
@@ -101,8 +107,12 @@ mod tests {
     use super::*;
 
     fn record_decided_drop(log: &mut DropLog, position: u64, last_fence: u64) {
-        log.record_drop(Position(position), Waiver::NONE, true);
-        assert!(log.apply_decision(Position(position), Waiver { last_fence: Position(last_fence) }, Time::MAX));
+        log.record_drop(Position(position), DependencyRelease::NONE, true);
+        assert!(log.apply_decision(
+            Position(position),
+            DependencyRelease { last_fence: Position(last_fence) },
+            Time::MAX
+        ));
     }
 
     fn affects_fence(log: &DropLog, end: u64) -> bool {
@@ -129,12 +139,12 @@ mod tests {
     #[test]
     fn stop_at_the_first_drop_that_no_decision_or_gift_has_skipped() {
         let mut log = DropLog::default();
-        [1, 2, 9].into_iter().for_each(|position| log.record_drop(Position(position), Waiver::NONE, true));
-        log.apply_decision(Position(1), Waiver::NONE, Time::MAX);
+        [1, 2, 9].into_iter().for_each(|position| log.record_drop(Position(position), DependencyRelease::NONE, true));
+        log.apply_decision(Position(1), DependencyRelease::NONE, Time::MAX);
         assert_eq!(log.first_stop(), Some(Position(2)));
         log.skip_drops_before(Position(9));
         assert_eq!(log.first_stop(), Some(Position(9)));
-        log.record_drop(Position(5), Waiver::NONE, true);
+        log.record_drop(Position(5), DependencyRelease::NONE, true);
         assert_eq!(log.first_stop(), Some(Position(5)));
     }
 }

@@ -7,7 +7,7 @@ use crate::rpc::certificate::Claims;
 use crate::rpc::frame::{
     CallUpdate, Frame, IssueHistory, NumberBlock, RedeemFrame, RevokedSerials, encode_with_prefix,
 };
-use crate::rpc::ids::{Fence, PlaceholderNumber, RevokerId, Serial, Waiver};
+use crate::rpc::ids::{DependencyRelease, Fence, PlaceholderNumber, RevokerId, Serial};
 use crate::rpc::message::Descriptor;
 
 /// One line of hexadecimal bytes for each frame of [`encode_rpc_frames`] and then of [`encode_packet_frames`].
@@ -51,7 +51,8 @@ fn create_descriptors() -> Vec<Descriptor> {
 }
 
 fn list_export_frames() -> Vec<ExportFrame<'static>> {
-    let (certificates, waiver) = (IssuedCertificates { count: 1, last_expiry: create_time(2) }, Waiver::NONE);
+    let (certificates, dependency_release) =
+        (IssuedCertificates { count: 1, last_expiry: create_time(2) }, DependencyRelease::NONE);
     let ExportFrame::Call(mut call) = create_call_frame(REFERENCE, 1) else { unreachable!() };
     (call.method, call.made_at, call.metadata) = ("read", create_time(4), b"metadata");
     (call.flags, call.promise) = (CallFlags::from_bits_retain(0b10_1001), Some(ReferenceNumber(6)));
@@ -71,7 +72,7 @@ fn list_export_frames() -> Vec<ExportFrame<'static>> {
         ExportFrame::Issued(IssueHistory(vec![certificates])),
         ExportFrame::RequestResolve(PlaceholderNumber(1)),
         ExportFrame::Wormhole { reference: REFERENCE, serial: Serial(1), bytes: b"sealed" },
-        ExportFrame::Decide { call: CALL, is_skipped: true, waiver, last_expiry: create_time(1) },
+        ExportFrame::Decide { call: CALL, is_skipped: true, dependency_release, last_expiry: create_time(1) },
         ExportFrame::Truncate(CALL),
     ];
     let updates = [
@@ -81,7 +82,7 @@ fn list_export_frames() -> Vec<ExportFrame<'static>> {
         CallUpdate::SetTimeout(TIMEOUT),
         CallUpdate::RetractSkip,
         CallUpdate::Await,
-        CallUpdate::Waive(waiver),
+        CallUpdate::ReleaseDependents(dependency_release),
         CallUpdate::CheckRetention(TIMEOUT),
     ];
     frames.extend(updates.map(|update| ExportFrame::UpdateCall { call: CALL, update }));

@@ -9,7 +9,7 @@ const CALL_COUNT: usize = 3;
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 struct Reference {
     calls: [Call; CALL_COUNT],
-    has_new_waiver: bool,
+    has_new_dependency_release: bool,
     last_fence: Option<u8>,
     gifts: [Gift; 2],
 }
@@ -19,8 +19,8 @@ struct Call {
     has_started: bool,
     is_dropped: bool,
     /// The value of `last_fence` when the call got its outcome.
-    waiver: Option<Option<u8>>,
-    has_waiver_arrived: bool,
+    dependency_release: Option<Option<u8>>,
+    has_dependency_release_arrived: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -37,7 +37,7 @@ struct Gift {
 enum Defect {
     ConfirmationIgnoresDrops,
     DropIgnoresConfirmedGift,
-    WaiverCoversEarlierGifts,
+    ReleaseCoversEarlierGifts,
     FenceSkipsNoPosition,
 }
 
@@ -56,23 +56,24 @@ fn drop_call<const INDEX: usize>(state: &mut Reference, defect: Option<Defect>) 
 
 /// A timeout, a cancellation or a `Dropped` frame can give a call its outcome at any time.
 fn end_call<const INDEX: usize>(state: &mut Reference, defect: Option<Defect>) -> Option<()> {
-    state.has_new_waiver = true;
-    let last_fence = state.last_fence.filter(|_| defect != Some(Defect::WaiverCoversEarlierGifts));
-    require_condition(state.calls[INDEX].waiver.replace(last_fence).is_none())
+    state.has_new_dependency_release = true;
+    let last_fence = state.last_fence.filter(|_| defect != Some(Defect::ReleaseCoversEarlierGifts));
+    require_condition(state.calls[INDEX].dependency_release.replace(last_fence).is_none())
 }
 
-fn deliver_waiver<const INDEX: usize>(state: &mut Reference, _: Option<Defect>) -> Option<()> {
+fn deliver_dependency_release<const INDEX: usize>(state: &mut Reference, _: Option<Defect>) -> Option<()> {
     let call = &mut state.calls[INDEX];
-    set_once(&mut call.has_waiver_arrived, call.waiver.is_some())
+    set_once(&mut call.has_dependency_release_arrived, call.dependency_release.is_some())
 }
 
 fn redeem_gift<const INDEX: usize>(state: &mut Reference, defect: Option<Defect>) -> Option<()> {
     let (calls, gift) = (state.calls, &mut state.gifts[INDEX]);
     require_condition(!gift.is_confirmed && !gift.is_refused)?;
-    // The `Skip` frame of an unused position follows the earlier waivers.
-    let have_waivers_arrived = (0..CALL_COUNT).all(|index| gift.was_pending[index] || calls[index].has_waiver_arrived);
-    require_condition(gift.fence? == 0 || have_waivers_arrived)?;
-    let is_required = |call: &Call| !call.has_waiver_arrived || Some(gift.fence) <= call.waiver;
+    // The `Skip` frame of an unused position follows the earlier dependency releases.
+    let have_dependency_releases_arrived =
+        (0..CALL_COUNT).all(|index| gift.was_pending[index] || calls[index].has_dependency_release_arrived);
+    require_condition(gift.fence? == 0 || have_dependency_releases_arrived)?;
+    let is_required = |call: &Call| !call.has_dependency_release_arrived || Some(gift.fence) <= call.dependency_release;
     gift.is_refused = gift.was_pending.contains(&true)
         && calls.iter().any(|call| call.is_dropped && is_required(call))
         && defect != Some(Defect::ConfirmationIgnoresDrops);
@@ -98,14 +99,14 @@ impl Mechanism for Reference {
         ("call 0 ends", end_call::<0>),
         ("call 1 ends", end_call::<1>),
         ("call 2 ends", end_call::<2>),
-        ("waiver 0 arrives", deliver_waiver::<0>),
-        ("waiver 1 arrives", deliver_waiver::<1>),
-        ("waiver 2 arrives", deliver_waiver::<2>),
+        ("dependency_release 0 arrives", deliver_dependency_release::<0>),
+        ("dependency_release 1 arrives", deliver_dependency_release::<1>),
+        ("dependency_release 2 arrives", deliver_dependency_release::<2>),
         ("giver makes a gift", |state, defect| {
             let gift = state.gifts.iter_mut().find(|gift| gift.fence.is_none())?;
-            gift.was_pending = state.calls.map(|call| call.waiver.is_none());
+            gift.was_pending = state.calls.map(|call| call.dependency_release.is_none());
             let skips_position = gift.was_pending.contains(&true)
-                && std::mem::take(&mut state.has_new_waiver)
+                && std::mem::take(&mut state.has_new_dependency_release)
                 && defect != Some(Defect::FenceSkipsNoPosition);
             gift.fence = Some(state.last_fence.unwrap_or(0) + u8::from(skips_position));
             state.last_fence = gift.fence;
@@ -136,6 +137,6 @@ impl Mechanism for Reference {
 #[test]
 fn no_gift_overtakes_a_dropped_call() {
     use Defect::*;
-    let defects = [ConfirmationIgnoresDrops, DropIgnoresConfirmedGift, WaiverCoversEarlierGifts, FenceSkipsNoPosition];
+    let defects = [ConfirmationIgnoresDrops, DropIgnoresConfirmedGift, ReleaseCoversEarlierGifts, FenceSkipsNoPosition];
     check_mechanism::<Reference>(&defects.map(|defect| (defect, Invariant::GiftOrder)));
 }

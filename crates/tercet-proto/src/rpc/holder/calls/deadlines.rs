@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::rpc::call_terms::CallEvent;
 use crate::rpc::frame::CallUpdate;
 use crate::rpc::holder::HolderTimer;
-use crate::rpc::holder::call::{Call, Delivery, Evidence};
+use crate::rpc::holder::call::{Call, Delivery, ExecutionBound};
 use crate::rpc::partition::{Tables, Task};
 use crate::time::Timer;
 use crate::{CallError, CallId, Config, ReferenceId, RejectReason, StreamError, StreamId, Time, UnknownReason};
@@ -52,7 +52,7 @@ impl Tables {
             .filter(|own| own.as_micros() == timeout.as_micros())
             .unwrap_or(timeout);
         self.calls.set_drain_delay(id, false);
-        self.break_promise(id, Evidence::None);
+        self.break_promise(id, ExecutionBound::None);
         let reason = if is_for_gift {
             UnknownReason::SilentGiver { silence: timeout }
         } else {
@@ -110,7 +110,7 @@ impl Tables {
         let is_suspended = call.is_listed() && terms.keeps_streams() && (call.is_unsent() || !terms.has_streams());
         let is_pending = call.is_pending();
         if !is_suspended || !call.promise.is_some_and(|promise| self.has_detached_calls(promise)) {
-            self.break_promise(id, Evidence::None);
+            self.break_promise(id, ExecutionBound::None);
         }
         if !is_suspended {
             if is_pending {

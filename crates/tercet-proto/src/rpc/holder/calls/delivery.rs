@@ -7,7 +7,7 @@ use slotmap::Key;
 use super::Channel;
 use crate::io::SessionKey;
 use crate::rpc::call_terms::CallEvent;
-use crate::rpc::holder::call::{Content, Delivery, Evidence};
+use crate::rpc::holder::call::{Content, Delivery, ExecutionBound};
 use crate::rpc::ids::Position;
 use crate::rpc::message::MAX_INLINE_BYTES;
 use crate::rpc::partition::{Tables, Task};
@@ -96,18 +96,18 @@ impl Tables {
     }
 
     /// Whether any call that was sent may have run or may still run.
-    pub fn may_any_run(&self, reference: ReferenceId, evidence: Evidence) -> bool {
-        self.references[reference].calls.sent().any(|id| self.calls[id].may_run(evidence))
+    pub fn may_any_run(&self, reference: ReferenceId, bound: ExecutionBound) -> bool {
+        self.references[reference].calls.sent().any(|id| self.calls[id].may_run(bound))
     }
 
     /// Ends the sent calls that the host will not answer, and returns their credit. A call is `NotExecuted` only if
-    /// `evidence` proves it.
-    pub fn fail_sent_calls(&mut self, reference: ReferenceId, error: &ReferenceError, evidence: Evidence) -> usize {
-        let first = if let Evidence::FirstUnstarted(position) = evidence { position } else { Position(0) };
+    /// `bound` proves it.
+    pub fn fail_sent_calls(&mut self, reference: ReferenceId, error: &ReferenceError, bound: ExecutionBound) -> usize {
+        let first = if let ExecutionBound::FirstUnstarted(position) = bound { position } else { Position(0) };
         let ids = self.references[reference].calls.sent().filter(|&id| self.calls[id].position >= first);
         let mut credit = 0;
         for id in ids.collect::<Vec<_>>() {
-            let error = match self.calls[id].may_run(evidence) {
+            let error = match self.calls[id].may_run(bound) {
                 true => CallError::OutcomeUnknown(UnknownReason::BrokenReference(error.clone())),
                 false => CallError::NotExecuted(RejectReason::BrokenReference(error.clone())),
             };

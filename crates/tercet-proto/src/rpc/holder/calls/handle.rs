@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{UnreadError, compute_retention};
 use crate::rpc::call_terms::CallEvent;
-use crate::rpc::holder::{Call, Evidence, Prerequisite};
+use crate::rpc::holder::{Call, ExecutionBound, Prerequisite};
 use crate::rpc::partition::{Tables, Task};
 use crate::{CallError, CallId, ReferenceError, StreamError, Time, UnknownReason};
 
@@ -91,14 +91,19 @@ impl CallHandle<'_> {
         let Some(unread) = calls.unread_errors.remove(&self.id) else { return };
         let Some(reference) = references.get_mut(unread.reference) else { return };
         reference.calls.unread_drop_count -= usize::from(unread.is_dropped);
-        self.waive_call();
+        self.release_dependents();
     }
 
     /// Lets later calls and gifts run without the call, even if a wait for it was abandoned earlier.
-    fn waive_call(&mut self) {
+    fn release_dependents(&mut self) {
         let Tables { calls, references, outbox, .. } = self.tables;
-        if let Some(call) = calls.entries.get_mut(self.id).filter(|call| call.is_listed() && call.terms.is_waivable()) {
-            call.apply_event(outbox, CallEvent::Waive(references[call.reference].calls.create_waiver(true)));
+        if let Some(call) =
+            calls.entries.get_mut(self.id).filter(|call| call.is_listed() && call.terms.can_release_dependents())
+        {
+            call.apply_event(
+                outbox,
+                CallEvent::ReleaseDependents(references[call.reference].calls.create_dependency_release(true)),
+            );
         }
     }
 
@@ -128,7 +133,7 @@ impl CallHandle<'_> {
         if is_pending || call.delays_drain || (was_ignored && call.is_listed()) {
             // A call that has timed out unsent while nobody waited for it has kept its streams and its promise.
             self.tables.fail_call_streams(self.id, &StreamError::Aborted("its call was cancelled".into()));
-            self.tables.break_promise(self.id, Evidence::None);
+            self.tables.break_promise(self.id, ExecutionBound::None);
             if is_pending {
                 self.tables.report_outcome(self.id, Err(CallError::OutcomeUnknown(UnknownReason::Cancelled)));
             }
@@ -137,7 +142,7 @@ impl CallHandle<'_> {
         }
         // A call that has timed out since then has no unread error.
         if was_ignored {
-            self.waive_call();
+            self.release_dependents();
         }
     }
 

@@ -12,7 +12,7 @@ use slotmap::SlotMap;
 pub(in crate::rpc) use self::deadlines::compute_retention;
 pub use self::handle::CallHandle;
 use super::budget::Usage;
-use super::call::{Call, Content, Delivery, Evidence, Outcome};
+use super::call::{Call, Content, Delivery, ExecutionBound, Outcome};
 use super::call_list::SpareLists;
 use super::{HolderTimer, State};
 use crate::io::SessionKey;
@@ -176,7 +176,7 @@ impl Tables {
         let is_dropped = reason.is_some_and(|reason| !matches!(reason, RejectReason::BrokenReference(_)));
         self.calls[id].as_prerequisite.iter().for_each(|prerequisite| prerequisite.record_end(is_dropped));
         let is_unknown = matches!(result, Err(CallError::OutcomeUnknown(_)));
-        self.break_promise(id, if is_unknown { Evidence::None } else { Evidence::NONE_STARTED });
+        self.break_promise(id, if is_unknown { ExecutionBound::None } else { ExecutionBound::NONE_STARTED });
         match result {
             result if self.calls[id].is_pending() => self.report_outcome(id, result),
             Ok(late_result) => self.release_message(late_result),
@@ -217,14 +217,14 @@ impl Tables {
         let Some(call) = self.calls.find_pending(id) else { return };
         call.terms.apply_event(CallEvent::Cancel);
         self.fail_call_streams(id, stream_error);
-        self.break_promise(id, Evidence::None);
+        self.break_promise(id, ExecutionBound::None);
         self.report_outcome(id, Err(CallError::OutcomeUnknown(reason)));
     }
 
     #[inline]
-    pub fn break_promise(&mut self, id: CallId, evidence: Evidence) {
+    pub fn break_promise(&mut self, id: CallId, bound: ExecutionBound) {
         if let Some(promise) = self.take_promise(id) {
-            self.outbox.push(Task::BreakPromise(promise, evidence));
+            self.outbox.push(Task::BreakPromise(promise, bound));
         }
     }
 

@@ -86,8 +86,8 @@ impl Export {
                 _ => {}
             }
         } else if self.drops.is_undecided(position) {
-            if let CallUpdate::Waive(waiver) = update {
-                self.drops.apply_waiver(position, waiver);
+            if let CallUpdate::ReleaseDependents(dependency_release) = update {
+                self.drops.apply_dependency_release(position, dependency_release);
             } else if matches!(update, CallUpdate::RetractSkip) && self.accepts_calls() {
                 // The calls that the holder has made since it detached this one follow the update.
                 self.fail_from(context, self.queue.next_position, ReferenceError::CallDropped);
@@ -205,13 +205,13 @@ impl Export {
             _ => {}
         }
         self.queue.mark_dependents(position);
-        let waiver = terms.get_waiver();
+        let dependency_release = terms.get_dependency_release();
         // The driver may refuse a call after gifts were confirmed behind it. Those that do not require the call prove
         // that the holder skips it, and must not depend on its `Decide`.
-        let precedes_gift = self.forks.refuse_dependents(&mut context.tables.outbox, position, waiver);
+        let precedes_gift = self.forks.refuse_dependents(&mut context.tables.outbox, position, dependency_release);
         let is_skipped = terms.allows_skip() || precedes_gift;
         let stops_queue = !is_skipped && self.queue.last_started <= position;
-        self.drops.record_drop(position, waiver, stops_queue);
+        self.drops.record_drop(position, dependency_release, stops_queue);
         let call = CallName { reference: self.number, position };
         let frame = ImportFrame::Dropped { call, reason, stops_queue };
         match self.withholds_drops {

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use super::{BusyReport, Context, Export, State};
 use crate::lazy_box::LazyBox;
-use crate::rpc::ids::{ExportAddress, Fence, Position, ReferenceNumber, Waiver};
+use crate::rpc::ids::{DependencyRelease, ExportAddress, Fence, Position, ReferenceNumber};
 use crate::rpc::node::Rights;
 use crate::rpc::partition::{ExportMessage, Outbox};
 use crate::{MethodName, NodeId, ReferenceError, Time};
@@ -102,9 +102,14 @@ impl Forks {
     }
 
     /// Refuses the confirmed forks that require the call at `position`. Returns whether others remain behind it.
-    pub fn refuse_dependents(&mut self, outbox: &mut Outbox, position: Position, waiver: Waiver) -> bool {
+    pub fn refuse_dependents(
+        &mut self,
+        outbox: &mut Outbox,
+        position: Position,
+        dependency_release: DependencyRelease,
+    ) -> bool {
         let later_forks = self.unopened.iter().rev().take_while(|(_, fence)| position < fence.end);
-        let dependents = later_forks.filter(|(_, fence)| fence.requires_call(position, waiver));
+        let dependents = later_forks.filter(|(_, fence)| fence.requires_call(position, dependency_release));
         for key in dependents.map(|(&key, _)| key).collect::<Vec<_>>() {
             self.remove(key);
             outbox.refuse_fork(key.1, ReferenceError::CallDropped);
@@ -132,7 +137,7 @@ impl Export {
 
     pub fn add_fork(&mut self, context: &mut Context, request: ForkRequest) {
         if let Some(error) = self.truncation.as_deref().filter(|_| self.error().is_none())
-            && request.fence.requires_call(self.queue.next_position, Waiver::NONE)
+            && request.fence.requires_call(self.queue.next_position, DependencyRelease::NONE)
         {
             context.tables.outbox.refuse_fork(request.fork.address, error.clone());
         } else if matches!(self.state, State::Confirmed | State::Open)

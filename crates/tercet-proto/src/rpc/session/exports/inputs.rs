@@ -58,13 +58,13 @@ impl Exports {
                     export.accept();
                 });
             }
-            ExportFrame::Decide { call, is_skipped, waiver, last_expiry } => {
+            ExportFrame::Decide { call, is_skipped, dependency_release, last_expiry } => {
                 // The other half of the limit is for drops without a decision.
                 let byte_count = 2 * self.usage().drop_count as usize * DROP_BYTES;
                 let admission =
                     Limit::BufferedBytesPerPeer.check(byte_count, context.config().max_buffered_bytes_per_peer);
                 self.update(context, call.reference, |export, context| {
-                    if export.drops.apply_decision(call.position, waiver, last_expiry) && !is_skipped {
+                    if export.drops.apply_decision(call.position, dependency_release, last_expiry) && !is_skipped {
                         export.truncate_queue(context, call.position, ReferenceError::CallDropped);
                     }
                     if let (Err(error), true) = (admission, export.accepts_calls()) {

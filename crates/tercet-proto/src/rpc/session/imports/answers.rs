@@ -3,8 +3,8 @@
 use super::descriptors::{abandon_speculation, handle_resolve, receive_references, refuse_message, resolve_promise};
 use super::{Context, find_number, issuer, notify_watchers};
 use crate::rpc::frame::{ExportFrame, ImportFrame, encode_with_prefix};
-use crate::rpc::holder::{Capability, Evidence, State};
-use crate::rpc::ids::{CallName, Position, Waiver};
+use crate::rpc::holder::{Capability, ExecutionBound, State};
+use crate::rpc::ids::{CallName, DependencyRelease, Position};
 use crate::rpc::message::{Message, Payload, compute_charge};
 use crate::rpc::partition::{HolderMessage, Tables};
 use crate::rpc::session::context::{StreamOwner, create_stream_terms};
@@ -43,8 +43,8 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
                 );
             match first_unstarted {
                 Some(position) if is_truncation => truncate_import(context, id, position, error),
-                Some(position) => fail_import(context, id, error, Evidence::FirstUnstarted(position)),
-                None => fail_import(context, id, error, Evidence::OnlyFirstMessage),
+                Some(position) => fail_import(context, id, error, ExecutionBound::FirstUnstarted(position)),
+                None => fail_import(context, id, error, ExecutionBound::OnlyFirstMessage),
             }
         }
         ImportFrame::RequestAccept(number) => {
@@ -58,7 +58,7 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
         ImportFrame::Failure { call, error, report } => {
             let id = take_answered_call(context, call, false)?;
             context.tables.record_host_report(id, report);
-            context.tables.break_promise(id, Evidence::NONE_STARTED);
+            context.tables.break_promise(id, ExecutionBound::NONE_STARTED);
             context.tables.end_call(id, Err(error));
         }
         ImportFrame::Dropped { call, reason, stops_queue } => handle_dropped(context, call, reason, stops_queue),
@@ -95,19 +95,24 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
 }
 
 /// Breaks reference `id` for good, unless it is the gift of a promise and has another way to its host.
-pub(in crate::rpc) fn fail_import(context: &mut Context, id: ReferenceId, error: ReferenceError, evidence: Evidence) {
+pub(in crate::rpc) fn fail_import(
+    context: &mut Context,
+    id: ReferenceId,
+    error: ReferenceError,
+    bound: ExecutionBound,
+) {
     // The failure of another import may have recalled this one.
     if find_number(context, id).is_none() {
         return;
     }
     let Context { imports, tables, .. } = context;
-    if tables.references[id].handoff.speculation.is_some() && !tables.may_any_run(id, evidence) {
+    if tables.references[id].handoff.speculation.is_some() && !tables.may_any_run(id, bound) {
         return abandon_speculation(context, id, error);
     }
-    let last_start = compute_last_start(tables, id, &error, evidence);
+    let last_start = compute_last_start(tables, id, &error, bound);
     let reference = &mut tables.references[id];
     reference.relies_on_clock |= last_start.is_some() && reference.error().is_none();
-    let (credit, import) = (tables.fail_sent_calls(id, &error, evidence), &mut tables.references[id].import);
+    let (credit, import) = (tables.fail_sent_calls(id, &error, bound), &mut tables.references[id].import);
     imports.unconfirmed_count -= u32::from(std::mem::take(&mut import.is_unconfirmed));
     imports.credit.release(import, credit);
     imports.credit.cancel_request(import);
@@ -117,22 +122,22 @@ pub(in crate::rpc) fn fail_import(context: &mut Context, id: ReferenceId, error:
 
 /// Breaks a confirmed reference from `position` on, from where the host has discarded its calls.
 fn truncate_import(context: &mut Context, id: ReferenceId, position: Position, error: ReferenceError) {
-    let credit = context.tables.fail_sent_calls(id, &error, Evidence::FirstUnstarted(position));
+    let credit = context.tables.fail_sent_calls(id, &error, ExecutionBound::FirstUnstarted(position));
     context.imports.credit.release(&mut context.tables.references[id].import, credit);
     context.tables.truncate_reference(id, position, error);
 }
 
 /// Returns the time from which the host starts no call of a handoff that ends with `error`, or `None` if that is
 /// proven without comparing clocks.
-fn compute_last_start(tables: &Tables, id: ReferenceId, error: &ReferenceError, evidence: Evidence) -> Option<Time> {
+fn compute_last_start(tables: &Tables, id: ReferenceId, error: &ReferenceError, bound: ExecutionBound) -> Option<Time> {
     use SessionError::{LocalShutdown, Reset, Shutdown};
-    let may_run = |evidence| tables.may_any_run(id, evidence);
+    let may_run = |bound| tables.may_any_run(id, bound);
     // The call behind a promise may still run, and with it the calls through the promise's gifts.
     let reference = &tables.references[id];
-    if evidence == Evidence::None && (reference.is_promise() || reference.import.certificates.count > 0) {
+    if bound == ExecutionBound::None && (reference.is_promise() || reference.import.certificates.count > 0) {
         return Some(Time::MAX);
     }
-    if matches!(evidence, Evidence::FirstUnstarted(_)) || !may_run(evidence) {
+    if matches!(bound, ExecutionBound::FirstUnstarted(_)) || !may_run(bound) {
         return None;
     }
     let last_start = match reference.state {
@@ -142,7 +147,7 @@ fn compute_last_start(tables: &Tables, id: ReferenceId, error: &ReferenceError, 
     match error {
         ReferenceError::Session(LocalShutdown) => Some(Time::MAX),
         // A host starts no such call after the end of its session, so only a copy of the first message could.
-        ReferenceError::Session(Reset) if !may_run(Evidence::OnlyFirstMessage) => None,
+        ReferenceError::Session(Reset) if !may_run(ExecutionBound::OnlyFirstMessage) => None,
         ReferenceError::Session(Shutdown) => None,
         ReferenceError::HostRestarted | ReferenceError::WrongRecipient | ReferenceError::CertificateExpired => None,
         ReferenceError::Session(_) | ReferenceError::Limit(_) | ReferenceError::CallDropped => Some(last_start),
@@ -219,8 +224,8 @@ fn handle_reply(
 fn handle_dropped(context: &mut Context, call: CallName, reason: RejectReason, stops_queue: bool) {
     let Some(id) = take_answered_call(context, call, true) else {
         // The reference has broken.
-        let (waiver, last_expiry) = (Waiver::NONE, Time::MAX);
-        context.send(&ExportFrame::Decide { call, is_skipped: false, waiver, last_expiry });
+        let (dependency_release, last_expiry) = (DependencyRelease::NONE, Time::MAX);
+        context.send(&ExportFrame::Decide { call, is_skipped: false, dependency_release, last_expiry });
         return;
     };
     // A call that has only come too close to its own deadline says nothing about the others.
@@ -232,13 +237,13 @@ fn handle_dropped(context: &mut Context, call: CallName, reason: RejectReason, s
     }
     let (reference, held) = (refused.reference, &mut context.tables.references[refused.reference]);
     // Later gifts do not depend on the host's record of a call whose drop the holder knows.
-    let waiver = held.calls.create_waiver(false);
+    let dependency_release = held.calls.create_dependency_release(false);
     let last_expiry = if held.conditional_gift_count > 0 { Time::MAX } else { held.import.certificates.last_expiry };
     // A host confirms first. Any other callee could not fail the gifts behind the call.
     let must_break = refused.terms.is_ignored() || held.handoff.speculation.is_some();
     let error = if let RejectReason::Limit(error) = reason { error.into() } else { ReferenceError::CallDropped };
     context.tables.end_call(id, Err(CallError::NotExecuted(reason)));
-    let decision = ExportFrame::Decide { call, is_skipped: !must_break, waiver, last_expiry };
+    let decision = ExportFrame::Decide { call, is_skipped: !must_break, dependency_release, last_expiry };
     match stops_queue {
         true => _ = context.send(&decision),
         false => encode_with_prefix(&decision, &mut context.peer.deferred_frames),
@@ -251,7 +256,7 @@ fn handle_dropped(context: &mut Context, call: CallName, reason: RejectReason, s
         (false, _) if held.error().is_some() => {}
         (false, _) => {
             context.tables.end_speculation(reference);
-            fail_import(context, reference, error, Evidence::None);
+            fail_import(context, reference, error, ExecutionBound::None);
         }
     }
 }

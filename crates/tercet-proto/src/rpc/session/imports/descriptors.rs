@@ -2,7 +2,7 @@
 
 use super::{Context, clear_target, insert_import};
 use crate::rpc::frame::ExportFrame;
-use crate::rpc::holder::{Evidence, Speculation, State};
+use crate::rpc::holder::{ExecutionBound, Speculation, State};
 use crate::rpc::ids::PlaceholderNumber;
 use crate::rpc::message::{Descriptor, Message};
 use crate::rpc::partition::{ImportMessage, Task};
@@ -75,7 +75,7 @@ pub(super) fn handle_resolve(context: &mut Context, placeholder: PlaceholderNumb
     // Only the callee can prove that it has run no call and will run none.
     let references = &context.tables.references;
     let is_pending = references[id].route.is_some() && references[fallback].error().is_some();
-    if !is_pending && !context.tables.may_any_run(id, Evidence::None) {
+    if !is_pending && !context.tables.may_any_run(id, ExecutionBound::None) {
         abandon_speculation(context, id, ReferenceError::PipelineFailed);
     }
 }

@@ -22,7 +22,7 @@ use crate::identity::Incarnation;
 use crate::lazy_box::LazyBox;
 use crate::rpc::compare_counts;
 use crate::rpc::frame::ExportFrame;
-use crate::rpc::holder::{Capability, Evidence, Import, SessionCredit, State};
+use crate::rpc::holder::{Capability, ExecutionBound, Import, SessionCredit, State};
 use crate::rpc::ids::{PlaceholderNumber, ReferenceNumber, Route};
 use crate::rpc::partition::{ImportMessage, Task};
 use crate::small_map::SmallMap;
@@ -201,7 +201,7 @@ pub(super) fn handle_closed_port(context: &mut Context, peer: &PeerDescription) 
     for id in list_imports(context) {
         if context.tables.references[id].import.is_unconfirmed {
             context.tables.report_host_failure(id);
-            fail_import(context, id, error.clone(), Evidence::None);
+            fail_import(context, id, error.clone(), ExecutionBound::None);
         } else {
             context.tables.handle_closed_port(id, peer);
         }
@@ -227,16 +227,18 @@ pub(super) fn fail_all(context: &mut Context, error: &ReferenceError) {
         ReferenceError::Session(Shutdown | PortClosed(_)) => is_lookup && import.is_session_reused,
         _ => false,
     });
-    let evidence = match error {
-        _ if context.peer.info().is_some() => Evidence::None,
-        ReferenceError::Session(NoUsableAddress | UnusableAddresses(_) | PeerNotAllowed(_)) => Evidence::NONE_STARTED,
-        _ => Evidence::OnlyFirstMessage,
+    let bound = match error {
+        _ if context.peer.info().is_some() => ExecutionBound::None,
+        ReferenceError::Session(NoUsableAddress | UnusableAddresses(_) | PeerNotAllowed(_)) => {
+            ExecutionBound::NONE_STARTED
+        }
+        _ => ExecutionBound::OnlyFirstMessage,
     };
     for id in list_imports(context) {
         if matches!(error, ReferenceError::HostRestarted | ReferenceError::Session(Reset | PortClosed(_))) {
             context.tables.report_host_failure(id);
         }
-        fail_import(context, id, error.clone(), evidence);
+        fail_import(context, id, error.clone(), bound);
     }
     descriptors::fail_placeholders(context, error);
     while let Some(&revoker) = context.imports.issuer.as_ref().and_then(|issuer| issuer.revokers.first()) {
