@@ -1,5 +1,6 @@
 #!/bin/bash
-# Runs a workload as a fleet on one machine. Each "machine" is a network namespace on one bridge, with an MTU of 1,500.
+# Runs a workload as a fleet on one machine. Each "machine" is a network namespace on one bridge.
+# MTU (1500) sets its packet size. MBIT_PER_S (no limit) sets the rate of each direction of its link, with a queue of 5 ms.
 set -euo pipefail
 
 if (($# < 4)) || ! [[ $2 =~ ^[1-9][0-9]*$ ]] || (($2 > 250)); then
@@ -21,8 +22,13 @@ mkdir -p "$output_directory"
 for ((index = 0; index < machine_count; index++)); do
     address=10.0.0.$((index + 1))
     ip netns add "machine$index"
-    ip link add "port$index" up master fleet type veth peer eth0 netns "machine$index"
+    ip link add "port$index" mtu "${MTU:-1500}" up master fleet type veth peer eth0 mtu "${MTU:-1500}" netns "machine$index"
     printf 'link set lo up\nlink set eth0 up\naddress add %s/24 dev eth0\n' "$address" | ip -netns "machine$index" -batch -
+    if [[ ${MBIT_PER_S:-} ]]; then
+        queue=(root tbf rate "${MBIT_PER_S}mbit" burst 128kb latency 5ms)
+        tc qdisc add dev "port$index" "${queue[@]}"
+        tc -netns "machine$index" qdisc add dev eth0 "${queue[@]}"
+    fi
     echo "$address"
 done >"$output_directory/hosts"
 

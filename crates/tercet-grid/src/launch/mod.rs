@@ -5,6 +5,7 @@ mod children;
 mod clock;
 mod control;
 mod core_rate;
+mod kernel_errors;
 mod machine_sample;
 mod output;
 mod process;

@@ -39,6 +39,9 @@ pub struct MachineRecord {
     pub fault_effect_counts: BTreeMap<usize, u64>,
     #[serde(default)]
     pub link_counters: LinkCounters,
+    /// What the kernel discarded in the launcher's network namespace during the run, by description.
+    #[serde(default)]
+    pub kernel_errors: BTreeMap<String, u64>,
     /// Measured after the nodes have stopped.
     pub core_rate: Option<CoreRate>,
     /// The length of each log at the end of the run, by its path in the output directory.

@@ -6,6 +6,7 @@ use serde::Serialize;
 
 use super::{
     breakdown::{Breakdown, create_breakdowns},
+    failures::FailureRow,
     histogram::Histogram,
     metrics::Metrics,
     number::Number,
@@ -45,6 +46,8 @@ pub struct Report {
     /// Where the time went, by scope.
     pub breakdowns: Vec<Breakdown>,
     pub faults: Vec<FaultRow>,
+    /// Why operations failed.
+    pub failures: Vec<FailureRow>,
     pub probes: Vec<Probe>,
     /// What the history check covered.
     pub checked: tercet_check::Counts,
@@ -137,6 +140,7 @@ impl Report {
             latencies: summary.histograms.iter().filter_map(create_latency_row).collect(),
             breakdowns: create_breakdowns(plan, summary),
             faults: plan.faults.iter().enumerate().map(create_fault_row).collect(),
+            failures: summary.failures.list_rows(),
             probes: summary.probes.clone(),
             checked: check.counts,
         }

@@ -7,6 +7,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use super::{
     chart::{Band, Scale, Series, render_chart},
     document::Report,
+    failures::create_failure_table,
     histogram::Histogram,
     metrics::count_nodes,
     summary::{Quantity, Scope, Summary},
@@ -49,6 +50,7 @@ pub fn render_page(plan: &Plan, summary: &Summary, report: &Report) -> String {
                 }
                 div.charts { (render_charts(plan, summary)) }
                 (render_table(&report.create_fault_table()))
+                (render_table(&create_failure_table(&report.failures)))
                 (render_table(&report.create_latency_table()))
                 (render_table(&report.create_role_table()))
                 (render_table(&report.create_metric_table()))

@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use super::{
     breakdown::Hardware,
     exposure::Exposure,
+    failures::Failures,
     process::score_process,
     score::Scorer,
     summary::{Counter, Quantity, Scope, Summary},
@@ -16,7 +17,7 @@ use super::{
 use crate::{
     fault::{Cause, LinkCounters, read_fault_log},
     launch::{read_machine_record, read_machine_samples, read_samples},
-    layout::{COMPACT_HISTORY_FILE, HISTORY_DIRECTORY, SUMMARY_DIRECTORY, SUMMARY_FILE},
+    layout::{COMPACT_HISTORY_FILE, HISTORY_DIRECTORY, NODE_LOG_FILE, SUMMARY_DIRECTORY, SUMMARY_FILE},
     measure,
     plan::{Manifest, Plan},
 };
@@ -82,6 +83,7 @@ fn create_summary(plan: &Plan, directory: &Path) -> Result<Summary> {
     summary.add_count(Counter::LinkPackets, sent_packets);
     summary.add_count(Counter::LinkDroppedPackets, dropped_packets);
     summary.add_count(Counter::LinkLatePackets, late_packets);
+    summary.failures = Failures::read(plan, &directory.join(NODE_LOG_FILE), &machine.kernel_errors)?;
     if !machine.completed {
         summary.void_reasons.push(format!("machine {} stopped before the end of the run", plan.machine_index));
     }

@@ -4,7 +4,7 @@ use std::iter;
 
 use itertools::Itertools;
 
-use super::{document::Report, table::Table};
+use super::{document::Report, failures::create_failure_table, table::Table};
 use crate::{plan::Plan, workload::Baseline};
 
 pub fn render_document(plan: &Plan, report: &Report) -> String {
@@ -22,9 +22,13 @@ pub fn render_document(plan: &Plan, report: &Report) -> String {
         blocks.push(format!("## {}", breakdown.format_title()));
         blocks.extend(breakdown.create_tables().iter().map(render_table));
     }
-    let limits = report.create_limit_table();
-    if !limits.rows.is_empty() {
-        blocks.extend(["## The whole run".to_owned(), render_table(&limits)]);
+    let mut failures = create_failure_table(&report.failures);
+    failures.rows.iter_mut().for_each(|row| row[0] = escape_text(&row[0]));
+    let tables = [failures, report.create_limit_table()];
+    let tables = tables.iter().filter(|table| !table.rows.is_empty()).map(render_table).collect_vec();
+    if !tables.is_empty() {
+        blocks.push("## The whole run".to_owned());
+        blocks.extend(tables);
     }
     blocks.join("\n\n") + "\n"
 }

@@ -8,6 +8,7 @@ mod breakdown;
 mod chart;
 mod document;
 mod exposure;
+mod failures;
 mod histogram;
 mod html;
 mod machine;

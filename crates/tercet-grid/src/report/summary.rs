@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     breakdown::BreakdownData,
+    failures::Failures,
     histogram::{Histogram, Latency},
     reclaim::ObjectLife,
     recovery::{Disturbance, RecoveryJob},
@@ -117,6 +118,7 @@ pub struct Summary {
     pub violations: Vec<String>,
     pub void_reasons: Vec<String>,
     pub breakdown: BreakdownData,
+    pub failures: Failures,
 }
 
 impl Summary {
@@ -147,6 +149,7 @@ impl Summary {
         merge_maps(&mut self.objects, other.objects, ObjectLife::merge);
         self.stampede_growth_bytes.extend(other.stampede_growth_bytes);
         self.breakdown.merge(other.breakdown);
+        self.failures.merge(other.failures);
         self.probes.extend(other.probes);
         for (target, source) in [(&mut self.violations, other.violations), (&mut self.void_reasons, other.void_reasons)]
         {

@@ -4,6 +4,7 @@ use std::fmt;
 
 use super::{
     document::Report,
+    failures::create_failure_table,
     table::{Table, describe_check},
 };
 
@@ -25,6 +26,7 @@ impl fmt::Display for Report {
             self.create_latency_table(),
             self.create_role_table(),
             self.create_fault_table(),
+            create_failure_table(&self.failures),
             self.create_limit_table(),
         ];
         for table in tables.iter().filter(|table| !table.rows.is_empty()) {

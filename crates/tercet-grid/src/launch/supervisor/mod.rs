@@ -26,6 +26,7 @@ use super::{
     clock::read_monotonic_ns,
     control::{Command, NodeEvent, Notification, Phase},
     core_rate::measure_core_rate,
+    kernel_errors::KernelErrors,
     round_trip,
     sampler::Sampler,
 };
@@ -90,6 +91,7 @@ impl<'a> Supervisor<'a> {
     }
 
     pub fn run(mut self) -> Result<()> {
+        let earlier_errors = KernelErrors::read()?;
         let clock = self.start_run()?;
         let sampler = Sampler::start(
             Arc::clone(self.plan),
@@ -107,6 +109,7 @@ impl<'a> Supervisor<'a> {
         sampler.stop()?;
         self.end_network_faults()?;
         self.record.link_counters = self.network.read_link_counters()?;
+        self.record.kernel_errors = KernelErrors::read()?.subtract_counts(&earlier_errors);
         self.stop_nodes(|role| role != Role::Shard)?;
         self.stop_nodes(|role| role == Role::Shard)?;
         self.warn_of_untriggered_faults()?;
