@@ -41,7 +41,8 @@ const MAX_DATAGRAM_PAYLOAD: u64 = 14_000;
 const MAX_UNFRAGMENTED_PAYLOAD: u64 = 1300;
 const GIFT_BYTES: u64 = 24;
 const FIRST_RETRANSMISSION_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_millis(1600);
+/// Reached at the third transmission. An earlier change to TCP would add connections to a peer that is merely busy.
+const MAX_FRAGMENTED_DELAY: Duration = Duration::from_millis(400);
 const MAX_IDLE_CONNECTIONS: usize = 64;
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 
@@ -108,7 +109,7 @@ impl Transport for PlainSockets {
 }
 
 impl PlainSockets {
-    /// Returns `None` if the call is to be repeated over TCP, because it `may_fragment` and its first copy is unanswered.
+    /// Returns `None` if the call is to be repeated over TCP, because it `may_fragment` and gets no answer.
     ///
     /// Incomplete datagrams occupy a kernel's reassembly memory for 30 s. While that is full, the kernel drops the
     /// fragments of every sender, so a retransmission would be lost as well.
@@ -129,11 +130,11 @@ impl PlainSockets {
             let sent = self.socket.send_to(&datagram, self.driver.get_address(peer)).await;
             match timeout_at(deadline.min(Instant::now() + service_time + delay), &mut receiver).await {
                 Ok(answer) => return Ok(Some(answer?)),
-                Err(_) if may_fragment => break Ok(None),
+                Err(_) if may_fragment && delay >= MAX_FRAGMENTED_DELAY => break Ok(None),
                 Err(error) if Instant::now() >= deadline => {
                     break sent.context("cannot send a datagram").and(Err(error).context("no answer over UDP"));
                 }
-                Err(_) => delay = MAX_RETRANSMISSION_DELAY.min(2 * delay),
+                Err(_) => delay *= 2,
             }
         };
         self.pending_calls.lock().remove(&id);
