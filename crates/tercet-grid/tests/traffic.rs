@@ -120,3 +120,16 @@ fn wide_jobs_arrive_whole() {
     assert!(gift_count > 0 && gift_count.is_multiple_of(50), "gift_count={gift_count}");
     assert_eq!(run.list_events("settle").filter(|event| event["outcome"] == "confirmed").count(), gift_count);
 }
+
+#[test]
+fn killed_shard_breaks_references_but_a_restarted_worker_does_not() {
+    for (kind_and_target, has_broken_references) in [
+        ("kind = 'kill_restart', target = 'shards'", true),
+        ("kind = 'rolling_restart', target = 'workers', every_s = 0.1", false),
+    ] {
+        let fault = format!("fault=[{{ at_s = 1, {kind_and_target}, share = 0.5, length_s = 0.5 }}]");
+        let run = Run::execute(&[&fault, "reissue={ attempts = 5, backoff_ms = 100 }"]);
+        assert_eq!(run.get_metric("broken_references") > 0.0, has_broken_references, "{kind_and_target}");
+        assert!(run.get_metric("reissued_jobs") > 0.0, "{kind_and_target}");
+    }
+}
