@@ -12,6 +12,7 @@ use std::{
 use futures_util::{FutureExt, future::lazy};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use strum::VariantArray;
 
 use crate::workload::display_as_serialized;
 
@@ -19,7 +20,7 @@ use crate::workload::display_as_serialized;
 pub const PROGRESS_STEPS: u64 = 8;
 
 /// A part of the time of a job or an artifact; `docs/grid.md` defines each. Logs store the discriminant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, VariantArray)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
     Lateness,
@@ -41,36 +42,12 @@ pub enum Phase {
     Reply,
 }
 
-impl Phase {
-    pub const ALL: [Self; 16] = {
-        use Phase::*;
-        [
-            Lateness,
-            Preparation,
-            Delivery,
-            DeliveryAndReply,
-            Worker,
-            Handshake,
-            Fence,
-            Admission,
-            Network,
-            HostQueue,
-            Handler,
-            Source,
-            Reader,
-            Transfer,
-            Unknown,
-            Reply,
-        ]
-    };
-}
-
 display_as_serialized!(Phase);
 
 /// The duration of each phase that was measured, in microseconds by discriminant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Vec<(u8, u64)>", into = "Vec<(u8, u64)>")]
-pub struct Phases([u64; Phase::ALL.len()]);
+pub struct Phases([u64; Phase::VARIANTS.len()]);
 
 impl Phases {
     pub fn get_duration(&self, phase: Phase) -> Duration {
@@ -99,9 +76,9 @@ impl Phases {
 
     /// Returns the phases that took time, in order.
     pub fn iter(&self) -> impl Iterator<Item = (Phase, Duration)> + use<'_> {
-        Phase::ALL
-            .into_iter()
-            .map(|phase| (phase, self.get_duration(phase)))
+        Phase::VARIANTS
+            .iter()
+            .map(|&phase| (phase, self.get_duration(phase)))
             .filter(|(_, duration)| !duration.is_zero())
     }
 }
@@ -117,7 +94,7 @@ impl FromIterator<(Phase, Duration)> for Phases {
 impl From<Vec<(u8, u64)>> for Phases {
     fn from(entries: Vec<(u8, u64)>) -> Self {
         let decode_entry =
-            |(index, micros)| Some((*Phase::ALL.get(usize::from(index))?, Duration::from_micros(micros)));
+            |(index, micros)| Some((*Phase::VARIANTS.get(usize::from(index))?, Duration::from_micros(micros)));
         entries.into_iter().filter_map(decode_entry).collect()
     }
 }
@@ -205,11 +182,6 @@ pub fn time_phase<F: Future>(phase: Phase, future: F) -> impl Future<Output = F:
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn phases_are_listed_by_discriminant() {
-        assert!(Phase::ALL.iter().enumerate().all(|(index, &phase)| phase as usize == index));
-    }
 
     #[tokio::test]
     async fn nested_phase_is_excluded_from_its_parent() {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::Serialize;
+use strum::VariantArray;
 
 use super::{
     Context,
@@ -78,7 +79,7 @@ impl BreakdownData {
     /// Records when a job that was scheduled `offset` after the start of its stampede had finished each phase.
     pub fn record_completions(&mut self, scope: Scope, offset: Duration, phases: &Phases) {
         let mut time = offset;
-        for phase in Phase::ALL {
+        for &phase in Phase::VARIANTS {
             time += phases.get_duration(phase);
             self.record_duration(scope, Measure::Completion(phase), time);
         }
@@ -94,7 +95,7 @@ impl Context<'_> {
             histogram.record_zeros(operation_count.saturating_sub(histogram.count_operations()));
             Some((phase, histogram))
         };
-        Phase::ALL.into_iter().filter_map(complete_histogram).collect()
+        Phase::VARIANTS.iter().copied().filter_map(complete_histogram).collect()
     }
 
     pub fn create_phase_rows(&self) -> Vec<PhaseRow> {
