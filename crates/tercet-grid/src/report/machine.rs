@@ -123,11 +123,12 @@ fn score_logs(exposure: &Exposure, hardware: Hardware, directory: &Path) -> Resu
     Ok(summary)
 }
 
-/// Removes detail that no limit needs.
+/// Removes detail that no limit or table needs.
 fn shrink_summary(plan: &Plan, summary: &mut Summary) {
     if !plan.workload.pass.contains_key("reclaim_s") {
         summary.objects.clear();
     }
+    summary.breakdown.shrink_slowest(plan);
     for ((scope, _), histogram) in &mut summary.histograms {
         if matches!(scope, Scope::Second(_)) {
             histogram.reduce_precision(FLEET_CHART_BITS);

@@ -87,9 +87,8 @@ pub fn check_offered_load(plan: &Plan, summary: &Summary, metrics: &Metrics) -> 
     let seconds = scored_range.start.as_secs_f64().ceil() as u64..end.as_secs();
     let well_behaved_count = plan.workers.clone().filter(|&worker| plan.get_behavior(worker).is_none()).count();
     let effective_seconds = (seconds.clone().count() * well_behaved_count) as f64 / plan.workers.len() as f64;
-    let assignments_per_s = scale.handoffs_per_min / 60.0 / workload.jobs.refs.get_integer_mean();
     for (name, quantity, rate, batch_size) in [
-        ("assignments", Quantity::AllReady, assignments_per_s, 1.0),
+        ("assignments", Quantity::AllReady, compute_assignments_per_s(plan), 1.0),
         ("calls", Quantity::Call, scale.calls_per_s, workload.calls.burst.get_integer_mean()),
     ] {
         let count_offered = |second| summary.get_histogram(Scope::Second(second), quantity).count_operations();
@@ -100,4 +99,9 @@ pub fn check_offered_load(plan: &Plan, summary: &Summary, metrics: &Metrics) -> 
         }
     }
     reasons
+}
+
+/// Returns the base rate of jobs.
+pub fn compute_assignments_per_s(plan: &Plan) -> f64 {
+    plan.scale.handoffs_per_min / 60.0 / plan.workload.jobs.refs.get_integer_mean()
 }

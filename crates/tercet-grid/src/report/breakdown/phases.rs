@@ -79,7 +79,10 @@ impl BreakdownData {
     /// Records when a job that was scheduled `offset` after the start of its stampede had finished each phase.
     pub fn record_completions(&mut self, scope: Scope, offset: Duration, phases: &Phases) {
         let mut time = offset;
-        for &phase in Phase::VARIANTS {
+        for &phase in Phase::VARIANTS
+            .iter()
+            .filter(|phase| !matches!(phase, Phase::Source | Phase::Reader | Phase::Transfer | Phase::Reply))
+        {
             time += phases.get_duration(phase);
             self.record_duration(scope, Measure::Completion(phase), time);
         }

@@ -7,17 +7,24 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Context, Location,
-    data::{Measure, Subject},
+    data::{BreakdownData, Measure, Subject},
     time_shares::TimeShares,
 };
 use crate::{
     measure::{Phase, Phases},
     plan::{NodeIndex, Plan, Role},
-    report::{number::Number, summary::merge_maps},
+    report::{
+        number::Number,
+        summary::{Scope, merge_maps},
+        verdict::compute_assignments_per_s,
+    },
 };
 
 /// The most operations of one scope and subject that a summary keeps, at about 45 bytes each. It is 1% of 200,000.
 const MAX_OPERATION_COUNT: usize = 2000;
+
+/// Bounds the factor by which bursts and chance raise the number of base jobs.
+const MAX_BURST_FACTOR: f64 = 3.0;
 
 /// A successful job or transfer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,6 +72,19 @@ impl SlowOperations {
         self.operations.extend(other.operations);
         self.operations.sort_by_key(|operation| Reverse(operation.latency));
         self.operations.truncate(MAX_OPERATION_COUNT);
+    }
+}
+
+impl BreakdownData {
+    /// Drops the operations of this machine that are too fast to be among the slowest 1% of the whole run.
+    pub fn shrink_slowest(&mut self, plan: &Plan) {
+        for (&(scope, _), slowest) in &mut self.slowest {
+            let max_total_count = match scope {
+                Scope::Stampede(index) => plan.stampedes[index].spec.recipients.into(),
+                _ => compute_assignments_per_s(plan) * plan.workload.duration_s * MAX_BURST_FACTOR,
+            };
+            slowest.operations.truncate((max_total_count / 100.0).ceil() as usize);
+        }
     }
 }
 
