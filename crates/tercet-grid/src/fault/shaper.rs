@@ -139,11 +139,7 @@ fn install_links(plan: &Plan, links: &[EmulatedLink]) -> Result<()> {
     for (index, link) in links.iter().enumerate() {
         for number in [Direction::Sent, Direction::Received].map(|direction| direction.get_queue_number(index)) {
             ip_commands += &format!("link add queue{number} up type ifb\n");
-            tc_commands += &format!(
-                "qdisc add dev queue{number} root {}
-                actions add action mirred egress redirect dev queue{number} index {number}\n",
-                format_queue(link.spec)
-            );
+            tc_commands += &format!("qdisc add dev queue{number} root {}\n", format_queue(link.spec));
         }
     }
     let (node_links, uplinks): (Vec<_>, Vec<_>) =
@@ -217,8 +213,11 @@ fn format_stage_filters(plan: &Plan, stage: usize, direction: Direction, links: 
                 );
             }
         }
+        // Filters that name one index share one action, and so its counters.
+        let number = direction.get_queue_number(index);
         for ip in list_link_ips(plan, link) {
-            commands += &format!("{} action mirred index {}\n", format_match(ip), direction.get_queue_number(index));
+            commands +=
+                &format!("{} action mirred egress redirect dev queue{number} index {number}\n", format_match(ip));
         }
     }
     commands
