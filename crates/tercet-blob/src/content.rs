@@ -153,7 +153,8 @@ impl Content {
         Ok(self.staged_file.lock().await.take())
     }
 
-    fn decode_segment(&self, segment: Range<u64>, encoded: impl Read) -> Result<(), BlobError> {
+    /// The blocking part of [`write_segment`](Self::write_segment).
+    pub fn decode_segment(&self, segment: Range<u64>, encoded: impl Read) -> Result<(), BlobError> {
         let is_sealed = self.is_sealed.read();
         if *is_sealed {
             return Err(io::Error::other("the fetch has ended").into());

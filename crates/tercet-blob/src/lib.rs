@@ -33,6 +33,8 @@ mod content;
 mod description;
 mod error;
 mod fetch;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod host;
 mod layout;
 mod location;

@@ -59,12 +59,12 @@ impl PieceSet {
 
     /// Returns up to `count` pieces with the lowest `ranks`. Ties go to the pieces from `start_index` on, cyclically.
     ///
-    /// The last piece precedes all others, because its proof shows whether the blob's length is true.
+    /// The last piece precedes all others of its rank, because its proof shows whether the blob's length is true.
     pub fn select_lowest(&self, count: usize, ranks: &[u8], start_index: usize) -> Self {
         let piece_count = self.len();
         let compute_key = |index: usize| {
             let distance = if index >= start_index { index - start_index } else { index + piece_count - start_index };
-            (index + 1 != piece_count, ranks[index], distance as u16, index as u16)
+            (ranks[index], index + 1 != piece_count, distance as u16, index as u16)
         };
         let mut keys = Vec::from_iter(self.ones().map(compute_key));
         if count < keys.len() {
@@ -95,8 +95,8 @@ mod tests {
     }
 
     #[test]
-    fn selection_takes_the_last_piece_then_the_lowest_ranks_from_the_start_index() {
-        let selection = PieceSet::full(8).select_lowest(4, &[1, 0, 1, 1, 1, 1, 2, 9], 5);
+    fn selection_takes_the_lowest_ranks_then_the_last_piece_then_those_from_the_start_index() {
+        let selection = PieceSet::full(8).select_lowest(4, &[1, 0, 1, 1, 1, 1, 2, 1], 5);
         assert_eq!(Vec::from_iter(selection.ones()), [0, 1, 5, 7]);
     }
 }

@@ -180,3 +180,48 @@ impl OfferQueue {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tercet::NodeKey;
+
+    use super::*;
+
+    const PIECE_COUNT: usize = 64;
+
+    fn create_queue() -> OfferQueue {
+        OfferQueue::new(Layout::new(PIECE_COUNT as u64 * (128 << 10)).expect("the length is valid"), true)
+    }
+
+    fn request_offer(queue: &mut OfferQueue, now: Instant, caller: NodeId) -> oneshot::Receiver<Reservation> {
+        let receiver = queue.add_request(now, caller, PieceSet::full(PIECE_COUNT), false).expect("the caller has room");
+        queue.make_offers(now, &PieceSet::full(PIECE_COUNT));
+        receiver
+    }
+
+    #[test]
+    fn host_proposes_each_piece_once_before_any_twice_unless_it_was_declined() {
+        let (mut queue, now, mut proposal_counts) = (create_queue(), Instant::now(), [0; PIECE_COUNT]);
+        for is_delivered in [true, false].into_iter().cycle() {
+            let caller = NodeKey::generate().id();
+            let Reservation { id, proposed, .. } = request_offer(&mut queue, now, caller).try_recv().expect("an offer");
+            queue.end_offer(now + QUEUE_DURATION, caller, EndedOffer { id, is_delivered });
+            proposed.expect("a proposal").ones().for_each(|index| proposal_counts[index] += u8::from(is_delivered));
+            if proposal_counts.iter().sum::<u8>() >= PIECE_COUNT as u8 {
+                break;
+            }
+        }
+        assert!(!proposal_counts.contains(&0), "{proposal_counts:?}");
+    }
+
+    #[test]
+    fn caller_that_never_ends_its_offers_holds_the_window_only_until_they_are_overdue() {
+        let (mut queue, start) = (create_queue(), Instant::now());
+        let [greedy_id, other_id] = [(); 2].map(|()| NodeKey::generate().id());
+        let _greedy_requests = Vec::from_iter((0..12).map(|_| request_offer(&mut queue, start, greedy_id)));
+        let mut receiver = request_offer(&mut queue, start + Duration::from_millis(1), other_id);
+        assert!(receiver.try_recv().is_err());
+        queue.make_offers(start + queue.window.overdue_age(), &PieceSet::full(PIECE_COUNT));
+        assert!(receiver.try_recv().is_ok());
+    }
+}

@@ -173,3 +173,51 @@ fn assign_stripes(piece_count: usize, own_id: u64, importer_ids: &[u64]) -> Piec
     pieces.extend((0..piece_count).filter(|index| is_owned[index / PIECES_PER_STRIPE_RUN % STRIPE_COUNT]));
     pieces
 }
+
+#[cfg(test)]
+mod tests {
+    use tercet::NodeKey;
+
+    use super::*;
+
+    const PIECE_COUNT: usize = 1000;
+
+    fn add_peer(picker: &mut Picker, member_id: u64, shared_depth: u8, available: PieceSet) -> SourceKey {
+        let key = SourceKey::Member { node_id: NodeKey::generate().id(), member_id };
+        picker.add_source(key, Some(shared_depth));
+        picker.update_source(key, available, 0);
+        key
+    }
+
+    #[test]
+    fn gateways_import_each_piece_once_and_take_over_from_a_silent_one() {
+        for silent_id in [None, Some(3)] {
+            let mut import_counts = [0; PIECE_COUNT];
+            for own_id in (1..=8).filter(|&id| Some(id) != silent_id) {
+                let mut picker = Picker::new(PIECE_COUNT);
+                for id in (1..=8).filter(|&id| id != own_id) {
+                    let key = add_peer(&mut picker, id, 1, PieceSet::empty(PIECE_COUNT));
+                    picker.set_responsive(key, Some(id) != silent_id);
+                }
+                let distant_key = add_peer(&mut picker, 100, 0, PieceSet::full(PIECE_COUNT));
+                let pieces = picker.filter_pieces(distant_key, PieceSet::full(PIECE_COUNT), own_id, false);
+                assert!((70..220).contains(&pieces.count_ones(..)), "own_id={own_id}");
+                pieces.ones().for_each(|index| import_counts[index] += 1);
+            }
+            assert_eq!(import_counts, [1; PIECE_COUNT]);
+        }
+    }
+
+    #[test]
+    fn host_is_asked_for_the_pieces_of_peers_only_once_they_are_old_and_the_link_is_idle() {
+        let (mut picker, all) = (Picker::new(PIECE_COUNT), PieceSet::full(PIECE_COUNT));
+        picker.add_source(SourceKey::Host, None);
+        picker.update_source(SourceKey::Host, all.clone(), u8::MAX);
+        (1..=3).for_each(|id| _ = add_peer(&mut picker, id, 0, all.clone()));
+        assert!(picker.filter_pieces(SourceKey::Host, all.clone(), 9, true).is_clear());
+        picker.age_pieces();
+        picker.age_pieces();
+        assert!(picker.filter_pieces(SourceKey::Host, all.clone(), 9, false).is_clear());
+        assert!(picker.filter_pieces(SourceKey::Host, all, 9, true).is_full());
+    }
+}

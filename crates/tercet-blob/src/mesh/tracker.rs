@@ -166,3 +166,78 @@ impl<S: Clone> Tracker<S> {
         peer_ids.into_iter().filter_map(create_link).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tercet::NodeKey;
+
+    use super::*;
+    use crate::protocol::MAX_PEERS;
+
+    /// Adds a member for each location, and returns the peers of each by its index.
+    fn build_mesh(tracker: &mut Tracker<()>, locations: &[String]) -> Vec<Vec<usize>> {
+        let mut peers = vec![Vec::new(); locations.len()];
+        for (index, location) in locations.iter().enumerate() {
+            let mut key = [0; 32];
+            key[8..16].copy_from_slice(&(index as u64).to_le_bytes());
+            let node_id = NodeKey::from_bytes(key).id();
+            for link in tracker.add_member(node_id, location.parse().expect("the location is valid"), Some(())).1 {
+                peers[index].push(link.member_id as usize - 1);
+                peers[link.member_id as usize - 1].push(index);
+            }
+        }
+        peers
+    }
+
+    /// Returns the most links between the first member and another, or `None` if one is unreachable.
+    fn find_max_distance(peers: &[Vec<usize>]) -> Option<usize> {
+        let mut distances = vec![None; peers.len()];
+        let mut queue = std::collections::VecDeque::from([(0, 0)]);
+        while let Some((index, distance)) = queue.pop_front() {
+            if distances[index].is_none() {
+                distances[index] = Some(distance);
+                queue.extend(peers[index].iter().map(|&peer| (peer, distance + 1)));
+            }
+        }
+        distances.into_iter().try_fold(0, |max, distance| Some(distance?.max(max)))
+    }
+
+    #[test]
+    fn mesh_is_shallow_with_few_links_for_each_member_and_few_gateways_for_each_rack() {
+        let layouts: [fn(usize) -> String; 4] = [
+            |_| String::new(),
+            |index| format!("rack{}", index % 125),
+            |index| format!("rack{}", index / 100),
+            |index| format!("zone{}/rack{}/machine{index}", index % 3, index % 60),
+        ];
+        for format_location in layouts {
+            let locations = Vec::from_iter((0..2000).map(format_location));
+            let peers = build_mesh(&mut Tracker::new(|()| true), &locations);
+            assert!(find_max_distance(&peers).is_some_and(|distance| distance <= 10), "{}", locations[1]);
+            let crowded_count = peers.iter().filter(|peers| peers.len() > MAX_PEERS).count();
+            assert!(crowded_count <= 20 && peers.iter().all(|peers| peers.len() >= 3), "{}", locations[1]);
+
+            let get_rack = |index: usize| locations[index].split("/machine").next();
+            let is_gateway = |&index: &usize| peers[index].iter().any(|&peer| get_rack(peer) != get_rack(index));
+            let gateway_count = (0..2000).filter(|&index| get_rack(index) == get_rack(1)).filter(is_gateway).count();
+            assert!(gateway_count <= MAX_GATEWAYS, "{}", locations[1]);
+        }
+    }
+
+    #[test]
+    fn removed_members_leave_no_state() {
+        let mut tracker = Tracker::new(|()| true);
+        build_mesh(&mut tracker, &Vec::from_iter((0..100).map(|index| format!("{}/{}/{index}", index % 2, index % 6))));
+        (1..=100).for_each(|id| _ = tracker.remove_member(id));
+        assert!(tracker.members.is_empty() && tracker.groups.is_empty() && tracker.source_counts.is_empty());
+    }
+
+    #[test]
+    fn one_node_cannot_fill_the_table_and_unusable_sources_are_skipped() {
+        let (mut tracker, greedy_id) = (Tracker::new(|is_usable: &bool| *is_usable), NodeKey::generate().id());
+        tracker.add_member(NodeKey::generate().id(), Location::default(), Some(false));
+        (0..100).for_each(|_| _ = tracker.add_member(greedy_id, Location::default(), Some(true)));
+        let (_, links) = tracker.add_member(NodeKey::generate().id(), Location::default(), Some(true));
+        assert_eq!(Vec::from_iter(links.iter().map(|link| link.node_id)), [greedy_id; MAX_SOURCES_PER_NODE]);
+    }
+}

@@ -72,3 +72,40 @@ impl Window {
         flights.filter(|flight| !self.is_overdue(now, flight)).map(|flight| flight.piece_count).sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const QUEUE_DURATION: Duration = Duration::from_millis(80);
+
+    /// Keeps the window full on a link that sends one piece at a time. Returns the link's utilization and the last latency.
+    fn simulate_link(piece_duration: Duration, round_trip: Duration) -> (f64, Duration) {
+        let (start, mut window) = (Instant::now(), Window::new(QUEUE_DURATION, 4));
+        let (mut now, mut link_free_at, mut flights, mut min_latency) = (start, start, VecDeque::new(), None);
+        let (mut latency, delivery_count) = (Duration::ZERO, 50_000);
+        for _ in 0..delivery_count {
+            while flights.len() < window.size() {
+                link_free_at = link_free_at.max(now) + piece_duration;
+                flights.push_back((link_free_at + round_trip, window.start_flight(now, 1)));
+            }
+            let (arrival, flight) = flights.pop_front().expect("the window is not empty");
+            (now, latency) = (arrival, arrival - flight.started_at);
+            window.record_delivery(now, flight, &mut min_latency);
+        }
+        ((piece_duration * delivery_count).div_duration_f64(now - start), latency)
+    }
+
+    #[test]
+    fn window_fills_any_link_with_a_short_queue() {
+        for (piece_micros, round_trip_millis) in [(40, 0), (1_000, 1), (10_000, 1), (10_000, 400), (1_000, 100)] {
+            let (piece_duration, round_trip) =
+                (Duration::from_micros(piece_micros), Duration::from_millis(round_trip_millis));
+            let (utilization, latency) = simulate_link(piece_duration, round_trip);
+            let is_short = latency < round_trip + 2 * QUEUE_DURATION;
+            assert!(utilization > 0.95 && is_short, "{piece_duration:?} {round_trip:?}: {utilization} {latency:?}");
+        }
+    }
+}
