@@ -81,15 +81,22 @@ impl<T: 'static> Streams<T> {
 /// session go to the table.
 impl<T: 'static> Streams<T> {
     pub fn read(&mut self, context: &mut StreamContext, id: StreamId) -> Poll<Result<Option<Bytes>, StreamError>> {
+        let chunk = ready!(self.read_without_closing(context, id))?;
+        if let (None, Some((channels, key))) = (&chunk, self.find(context, id)) {
+            channels.fail(context, key, StreamError::Stopped);
+        }
+        Poll::Ready(Ok(chunk))
+    }
+
+    pub fn read_without_closing(
+        &mut self,
+        context: &mut StreamContext,
+        id: StreamId,
+    ) -> Poll<Result<Option<Bytes>, StreamError>> {
         let Some((channels, Recv(channel))) = self.find(context, id) else { return context.table.read(id) };
         channels.progress.record_start(Recv(channel));
-        let chunk = channels.recv.read(context, channel);
-        channels.clocks.record_wait(Recv(channel), chunk.is_pending(), context.link.now());
-        let chunk = ready!(chunk);
+        let chunk = ready!(channels.recv.read(context, channel));
         channels.progress.record_consumption(Recv(channel), context.link.now());
-        if chunk.is_none() {
-            channels.fail(context, Recv(channel), StreamError::Stopped);
-        }
         Poll::Ready(Ok(chunk))
     }
 

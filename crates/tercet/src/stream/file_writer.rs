@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::future::poll_fn;
 use std::io::{self, IoSlice, Write};
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -15,6 +15,7 @@ use rustix::fs::{OFlags, fcntl_getfl};
 use super::ByteStream;
 use super::blocking::{Cancellation, run_disk_job, run_job};
 use super::descriptor::OpenFile;
+use super::disk_queue::{start_wait, synchronize_file};
 use super::relay::{REPORT_INTERVAL, Relay, Upstream};
 use super::writeback::Writeback;
 use crate::NodeId;
@@ -37,19 +38,20 @@ pub(super) struct FileWriter {
 impl FileWriter {
     /// Also synchronizes the rest of a durable file. Returns the file and the number of bytes written.
     pub(super) async fn write_and_return_file(mut self, stream: ByteStream) -> io::Result<(File, u64)> {
-        let length = self.write_stream(stream).await?;
+        let (length, _wait) = self.write_stream(stream).await?;
         if self.is_durable {
             let file = self.file.clone();
-            run_disk_job(self.peer, move |_| file.sync_all()).await?;
+            run_disk_job(self.peer, move |_| synchronize_file(&file, File::sync_all)).await?;
         }
         let file = Arc::into_inner(self.file).and_then(OpenFile::into_file);
         Ok((file.expect("every job that shared the file has returned"), length))
     }
 
-    /// Returns the number of bytes written.
-    pub(super) async fn write_stream(&mut self, mut stream: ByteStream) -> io::Result<u64> {
-        let (mut length, mut relay, is_shared) = (0, Relay::default(), self.is_shared);
-        let is_regular = !is_shared || self.file.metadata().is_ok_and(|metadata| metadata.is_file());
+    /// Returns the number of bytes written, and a guard that keeps the stream in the disk's queue during the commit.
+    pub(super) async fn write_stream(&mut self, mut stream: ByteStream) -> io::Result<(u64, impl Sized + use<>)> {
+        let (mut length, mut relay, is_shared) = (0, Relay::new(self.is_durable), self.is_shared);
+        let metadata = self.file.metadata()?;
+        let (is_regular, device) = (metadata.is_file(), metadata.dev());
         let mut writeback = (self.is_durable && is_regular).then(|| Writeback::new(self.file.clone()));
         while let Some(batch) = read_batch(&mut stream, &mut relay).await? {
             let batch_bytes = batch.iter().map(|chunk| chunk.len() as u64).sum();
@@ -60,6 +62,7 @@ impl FileWriter {
                 run_job(move |cancellation| write_to_pipe(&file, &batch, &upstreams, cancellation)).await?;
                 continue;
             }
+            let _wait = start_wait(device, upstreams);
             if let Some(writeback) = &mut writeback {
                 writeback.reserve_bytes(batch_bytes, self.peer).await?;
             }
@@ -69,10 +72,11 @@ impl FileWriter {
             };
             run_disk_job(self.peer, write_batch).await?;
         }
+        let wait = start_wait(device, relay.list_upstreams());
         if let Some(writeback) = writeback {
             writeback.finish(self.peer).await?;
         }
-        Ok(length)
+        Ok((length, (wait, relay)))
     }
 }
 
@@ -87,11 +91,13 @@ async fn read_batch(stream: &mut ByteStream, relay: &mut Relay) -> io::Result<Op
                     free_bytes -= chunk.len();
                     batch.push(chunk);
                 }
-                Poll::Pending if batch.is_empty() => return Poll::Pending,
-                _ => break,
+                Poll::Ready(None) => return Poll::Ready(io::Result::Ok(())),
+                Poll::Pending => break,
             }
         }
-        Poll::Ready(io::Result::Ok(()))
+        // The source goes on after the received stream that has ended.
+        relay.close_ended_stream();
+        if batch.is_empty() { Poll::Pending } else { Poll::Ready(Ok(())) }
     })
     .await?;
     Ok((!batch.is_empty()).then_some(batch))

@@ -5,11 +5,13 @@ mod buffer;
 mod caller;
 mod counted;
 mod descriptor;
+mod disk_queue;
 mod file;
 mod file_check;
 mod file_options;
 mod file_writer;
 mod peer_semaphore;
+mod receiver;
 mod relay;
 mod release;
 mod save;
@@ -24,20 +26,19 @@ use std::path::Path;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures_core::Stream;
 use parking_lot::Mutex;
-use tercet_proto::{StreamId, Time};
+use tercet_proto::StreamId;
 use tokio::io::{AsyncBufRead, AsyncRead, ReadBuf};
-use tokio::task::coop;
 
 pub(crate) use self::caller::Caller;
 use self::counted::CountedSource;
 use self::descriptor::OpenFile;
 pub use self::file_options::FileOptions;
 use self::file_writer::FileWriter;
+use self::receiver::{Progress, Receiver};
 pub use self::relay::Upstream;
 pub use self::save::StagedFile;
 pub(crate) use self::sender::spawn_sender;
@@ -45,18 +46,13 @@ pub(crate) use self::source::Source;
 pub use self::writer::ByteWriter;
 use crate::context::{CallLifetime, ParentWatch};
 use crate::telemetry::{Trace, observe_stream, track_stream};
-use crate::{Node, StreamError, StreamTracker};
-
-/// How often a reader that is slow to use a chunk reports its progress.
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
-/// After this many partial reads in an interval, a timer replaces the clock, which costs more than a small message.
-const MAX_CLOCK_READS: u32 = 256;
+use crate::{Node, StreamTracker};
 
 /// A sequence of bytes of any length, as an argument or result of a call.
 ///
 /// The source is read only as fast as the receiver reads, so memory does not depend on the length. A stream that is
 /// truncated ends in an error, never in end-of-file; the [`io::Error`] of a received stream wraps a
-/// [`StreamError`]. Dropping a received stream stops its sender.
+/// [`StreamError`](crate::StreamError). Dropping a received stream stops its sender.
 ///
 /// A stream fails once it has made no progress for its call's timeout. Time spent behind other streams of the same
 /// reference, or in a node's queue of transfers, does not count. For a stream that may stay quiet, such as a log, make
@@ -105,14 +101,6 @@ struct Inner {
     /// The address of the waker of the latest read.
     reader_address: usize,
     tracker: OnceLock<StreamTracker>,
-}
-
-/// When the use of a partially read chunk was last reported as progress.
-#[derive(Default)]
-struct Progress {
-    reported_at: Time,
-    clock_read_count: u32,
-    timer: Option<tokio::task::JoinHandle<()>>,
 }
 
 enum Origin {
@@ -229,7 +217,8 @@ impl ByteStream {
     /// fails or this future is dropped before that, nothing is left behind. A drop never changes the file afterwards, but
     /// one after the rename has begun leaves the complete new file. The directory must be readable.
     ///
-    /// The file is synchronized while it is written, so a slow disk slows the sender. A stream that a handler has received
+    /// The file is synchronized while it is written, so a slow disk slows the sender. Time behind other files on a
+    /// disk that works does not count against the timeout. A stream that a handler has received
     /// waits for file descriptors as [`open`](Self::open) does.
     ///
     /// Symbolic links are followed. A device, pipe, socket or link to a file descriptor is refused. A replaced file keeps
@@ -451,47 +440,5 @@ impl AsyncRead for ByteStream {
         buffer.put_slice(&available[..length]);
         self.consume(length);
         Poll::Ready(Ok(()))
-    }
-}
-
-/// Closes the incoming stream `id` on drop.
-struct Receiver {
-    node: Node,
-    id: StreamId,
-    /// The call whose handler has received the stream.
-    caller: Option<Caller>,
-    /// Present in the result of a nested call.
-    parent: OnceLock<Mutex<Box<ParentWatch>>>,
-}
-
-impl Receiver {
-    fn poll_chunk(&self, context: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
-        let budget = ready!(coop::poll_proceed(context));
-        let Self { node, id, parent, .. } = self;
-        let result = match parent.get().map(|parent| parent.lock().poll_cancelled(context)) {
-            Some(Poll::Ready(())) => {
-                Err(StreamError::Aborted("the call of the handler that reads it was cancelled".into()))
-            }
-            _ => ready!(node.shared().poll_stream(*id, context.waker(), |endpoint| endpoint.stream(*id).read())),
-        };
-        budget.made_progress();
-        Poll::Ready(result.map_err(|error| io::Error::new(io::ErrorKind::ConnectionAborted, error)))
-    }
-
-    fn record_progress(&self, progress: &mut Progress) {
-        let shared = self.node.shared();
-        progress.clock_read_count += 1;
-        if shared.runtime.now() >= progress.reported_at + PROGRESS_INTERVAL {
-            *progress = Progress { reported_at: shared.runtime.now(), ..Progress::default() };
-            shared.update(|state| state.endpoint.stream(self.id).record_progress());
-        } else if progress.clock_read_count == MAX_CLOCK_READS {
-            progress.timer = Some(shared.runtime.spawn(async { tokio::time::sleep(PROGRESS_INTERVAL).await }));
-        }
-    }
-}
-
-impl Drop for Receiver {
-    fn drop(&mut self) {
-        self.node.shared().close_stream(self.id);
     }
 }

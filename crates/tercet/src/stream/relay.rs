@@ -76,6 +76,17 @@ pub(super) fn record_source_progress() {
         .try_with(|activity| activity.borrow_mut().as_mut().map(|activity| activity.has_progress = true));
 }
 
+/// Whether the poller of the current source wants a received stream to stay open after its end.
+pub(super) fn keeps_ended_stream() -> bool {
+    SOURCE_ACTIVITY.try_with(|activity| activity.borrow().as_ref().is_some_and(|activity| activity.keeps_ended_stream))
+        == Ok(true)
+}
+
+/// Requires [`keeps_ended_stream`].
+pub(super) fn keep_ended_stream(receiver: Arc<Receiver>) {
+    SOURCE_ACTIVITY.with_borrow_mut(|activity| activity.as_mut()?.ended_stream.replace(receiver));
+}
+
 #[derive(Default)]
 struct UpstreamMap(FxHashMap<usize, Upstream>);
 
@@ -96,6 +107,8 @@ struct Activity {
     /// By their addresses.
     upstreams: UpstreamMap,
     has_progress: bool,
+    keeps_ended_stream: bool,
+    ended_stream: Option<Arc<Receiver>>,
 }
 
 /// The state of one outgoing stream, or of a copy to a file.
@@ -112,6 +125,15 @@ pub(super) struct Relay {
 }
 
 impl Relay {
+    /// With `keeps_ended_stream`, the received stream that ends last stays open, so that progress can still be reported to it.
+    pub(super) fn new(keeps_ended_stream: bool) -> Self {
+        Self { activity: Activity { keeps_ended_stream, ..Activity::default() }, ..Self::default() }
+    }
+
+    pub(super) fn close_ended_stream(&mut self) {
+        self.activity.ended_stream = None;
+    }
+
     /// Runs `poll_source`, and records what it reads.
     pub(super) fn observe_source<T>(&mut self, poll_source: impl FnOnce() -> T) -> T {
         // A source can make a call, which polls another source.
@@ -128,7 +150,7 @@ impl Relay {
 
     /// Makes the reports for the outgoing stream `id` that are due, and wakes `context` for the next ones.
     pub(super) fn poll_reports(&mut self, context: &mut Context<'_>, shared: &Arc<Shared>, id: StreamId) {
-        let Activity { upstreams: UpstreamMap(upstreams), has_progress } = &mut self.activity;
+        let Activity { upstreams: UpstreamMap(upstreams), has_progress, .. } = &mut self.activity;
         while (*has_progress || (!upstreams.is_empty() && (self.has_new_chunk || !self.is_source_pending)))
             && self.timer.get_or_insert_with(|| Box::pin(sleep(REPORT_INTERVAL))).as_mut().poll(context).is_ready()
         {

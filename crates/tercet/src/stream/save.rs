@@ -12,6 +12,7 @@ use tempfile::TempPath;
 use super::ByteStream;
 use super::blocking::{Cancellation, run_disk_job};
 use super::descriptor::OpenFile;
+use super::disk_queue;
 use super::file::add_path;
 use super::file_writer::FileWriter;
 use super::writeback::Writeback;
@@ -33,10 +34,11 @@ pub(super) async fn save_stream(
     let (file, replacement) = OpenFile::open(demand, start_creation).await.map_err(|error| add_path(error, path))?;
     let mut writer = FileWriter { file: file.into(), is_shared: false, is_durable, peer };
     let _guard = replacement.guard_temporary_path();
-    let length = writer.write_stream(stream).await?;
+    let (length, _wait) = writer.write_stream(stream).await?;
     let FileWriter { file, peer, .. } = writer;
     let commit = move |cancellation: &_| {
-        let synchronize_file = |file: &File| if is_durable { file.sync_all() } else { Ok(()) };
+        let synchronize_file =
+            |file: &File| if is_durable { disk_queue::synchronize_file(file, File::sync_all) } else { Ok(()) };
         let _guard = replacement.guard_temporary_path();
         replacement.commit(&file, synchronize_file, &is_replaced, cancellation)
     };

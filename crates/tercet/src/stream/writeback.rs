@@ -1,5 +1,6 @@
 //! Synchronizes a file while it is written, so that a slow disk slows the stream and the last synchronization is short.
 
+use std::fs::File;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use tokio::task::JoinHandle;
 
 use super::blocking::spawn_disk_job;
 use super::descriptor::OpenFile;
+use super::disk_queue;
 use crate::NodeId;
 
 /// The first window. A file of up to this length needs no synchronization before its commit.
@@ -71,7 +73,7 @@ impl Writeback {
         let (file, byte_count) = (self.file.clone(), std::mem::take(&mut self.pending_bytes));
         let synchronize_file = move || {
             let start = Instant::now();
-            file.sync_data().map(|()| (byte_count, start.elapsed()))
+            disk_queue::synchronize_file(&file, File::sync_data).map(|()| (byte_count, start.elapsed()))
         };
         self.synchronization = Some(spawn_disk_job(peer, synchronize_file).await?);
         Ok(())
@@ -126,7 +128,7 @@ mod tests {
 
     #[tokio::test]
     async fn failure_of_an_early_synchronization_is_reported() -> io::Result<()> {
-        let mut writeback = Writeback::new(OpenFile::new(std::fs::File::open("/dev/null")?).into());
+        let mut writeback = Writeback::new(OpenFile::new(File::open("/dev/null")?).into());
         writeback.reserve_bytes(MIN_WINDOW_BYTES, None).await?;
         writeback.reserve_bytes(1, None).await?;
         assert_eq!(writeback.finish(None).await.unwrap_err().kind(), io::ErrorKind::InvalidInput);

@@ -4,15 +4,15 @@ use std::fs::{self, File, Permissions};
 use std::io::{Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown, symlink};
-use std::path::Path;
-use std::sync::mpsc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use futures_util::{FutureExt, StreamExt, stream};
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 use rustix::process::{Uid, geteuid};
-use tercet::ByteStream;
+use tercet::{ByteStream, Bytes};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Builder;
 use tokio::task::spawn_blocking;
@@ -425,6 +425,55 @@ fn slow_second_read_behind_a_pipe_does_not_time_out() {
         output
     };
     upload_with_slow_second_read(copy_to_pipe).unwrap();
+}
+
+#[tercet::interface]
+trait Saver {
+    async fn save(&self, data: ByteStream) -> Result<u64, String>;
+}
+
+/// It occupies the blocking pool when it has read the end of a stream, so that the commit waits.
+struct BlockingSaver(PathBuf, Arc<Mutex<mpsc::Receiver<()>>>);
+
+impl Saver for BlockingSaver {
+    async fn save(&self, data: ByteStream) -> Result<u64, String> {
+        let release = self.1.clone();
+        let block_pool = stream::once(async move {
+            spawn_blocking(move || release.lock().unwrap().recv());
+            Ok(Bytes::new())
+        });
+        ByteStream::from_stream(StreamExt::chain(data, block_pool))
+            .save(&self.0)
+            .await
+            .map_err(|error| error.to_string())
+    }
+}
+
+/// The clock is paused, and a blocking job keeps it from advancing by itself.
+#[test]
+fn save_that_waits_behind_other_files_on_a_working_disk_does_not_time_out() -> Result<()> {
+    Builder::new_current_thread().enable_all().start_paused(true).max_blocking_threads(1).build()?.block_on(async {
+        let (node, directory) = (tercet::Node::builder().start().await?, tempfile::tempdir()?);
+        let (release, receiver) = mpsc::channel();
+        let receiver = Arc::new(Mutex::new(receiver));
+        let saver = SaverRef::new(&node, BlockingSaver(directory.path().join("artifact"), receiver.clone()));
+        let upload = tokio::spawn(saver.save(create_stream()));
+        while receiver.try_lock().is_ok() {
+            tokio::task::yield_now().await;
+        }
+        for _ in 0..5 {
+            for _ in 0..200 {
+                std::thread::sleep(Duration::from_micros(1100));
+                tokio::time::advance(Duration::from_millis(50)).await;
+            }
+            let path = directory.path().join("other");
+            let save_other_file = move || Builder::new_current_thread().build()?.block_on(create_stream().save(path));
+            std::thread::spawn(save_other_file).join().unwrap()?;
+        }
+        drop(release);
+        assert_eq!(upload.await??, Ok(3));
+        Ok(())
+    })
 }
 
 #[tercet::interface]

@@ -59,6 +59,11 @@ impl StreamHandle<'_> {
         self.partition.update_stream(self.id, |streams, context| streams.read(context, self.id))
     }
 
+    /// Like [`StreamHandle::read`], but the sender learns only at [`StreamHandle::close`] that the reading has ended.
+    pub fn read_without_closing(&mut self) -> Poll<Result<Option<Bytes>, StreamError>> {
+        self.partition.update_stream(self.id, |streams, context| streams.read_without_closing(context, self.id))
+    }
+
     /// Records that the application has used part of a chunk that it read earlier.
     pub fn record_progress(&mut self) {
         self.partition.update_stream(self.id, |streams, context| streams.record_progress(context, self.id));
