@@ -130,12 +130,13 @@ impl<T: 'static> Streams<T> {
     pub fn poll_capacity(&mut self, context: &mut StreamContext, id: StreamId) -> Poll<Result<usize, StreamError>> {
         let Some((channels, Send(channel))) = self.find(context, id) else { return context.table.poll_capacity(id) };
         let capacity = channels.send.poll_capacity(context, channel);
-        channels.clocks.record_wait(Send(channel), capacity.is_pending(), context.link.now());
+        channels.clocks.record_capacity(Send(channel), capacity.is_ready(), context.link.now());
         capacity.map(Ok)
     }
 
     pub fn reserve(&mut self, context: &mut StreamContext, id: StreamId, byte_count: usize) {
         if let Some((channels, Send(channel))) = self.find(context, id) {
+            channels.clocks.record_wait(Send(channel), false, context.link.now());
             channels.send.reserve(channel, byte_count);
         }
     }

@@ -32,7 +32,7 @@ pub enum TimingPhase {
     Handshake,
     /// The calls that the reference depends on: the giver's earlier calls, or the call that returns the reference.
     Fence,
-    /// Credit, memory or a turn on the network link, at either end.
+    /// Credit, memory, or a turn on the network link or in the sender's CPU time for streams, at either end.
     Admission,
     /// Packets in transit, including retransmissions and their time in socket buffers.
     Network,

@@ -34,6 +34,8 @@ struct StreamClock {
     /// Whether the application waits for bytes or capacity. A payload has no application, and always waits.
     is_waiting: bool,
     is_payload: bool,
+    /// The writer has got capacity, and has neither written nor found its source pending since.
+    has_unused_capacity: bool,
     /// The time and the reading of the session's admission stopwatch up to which `local` is complete.
     updated_at: Micros,
     admission_reading_us: u64,
@@ -47,6 +49,7 @@ impl StreamClocks {
             opened_at: now.as_micros(),
             is_waiting: is_payload || matches!(key, Send(_)),
             is_payload,
+            has_unused_capacity: false,
             updated_at: now.as_micros(),
             admission_reading_us: self.read_admission(key, now),
             local: StreamReport::default(),
@@ -65,8 +68,20 @@ impl StreamClocks {
         let admission_reading_us = self.read_admission(key, now);
         if let Some(clock) = self.clocks.get_mut(&key).filter(|clock| !clock.is_payload) {
             clock.update(now, admission_reading_us);
-            clock.is_waiting = is_waiting;
+            (clock.is_waiting, clock.has_unused_capacity) = (is_waiting, false);
         }
+    }
+
+    /// Records a writer's request for capacity. One that repeats a granted request has not polled its source in between:
+    /// the driver has made it wait for the node's CPU time, which counts as admission.
+    pub fn record_capacity(&mut self, key: ChannelKey, is_granted: bool, now: Time) {
+        let admission_reading_us = self.read_admission(key, now);
+        let Some(clock) = self.clocks.get_mut(&key) else { return };
+        if clock.has_unused_capacity {
+            clock.local.admission_us += now.as_micros() - std::mem::replace(&mut clock.updated_at, now.as_micros());
+        }
+        clock.update(now, admission_reading_us);
+        (clock.is_waiting, clock.has_unused_capacity) = (!is_granted, is_granted);
     }
 
     /// Records in which directions the session waits for admission from now on.

@@ -44,6 +44,19 @@ fn limit_the_report_of_a_sender_to_the_wait_of_the_reader() {
 }
 
 #[test]
+fn count_a_writers_wait_for_cpu_time_as_admission() {
+    let (mut clocks, key) = (StreamClocks::default(), ChannelKey::Send(ChannelId(1)));
+    clocks.insert(key, false, Time::ZERO);
+    // The writer waits for 1 s with its capacity, and then for 2 s with a pending source.
+    clocks.record_capacity(key, true, Time::ZERO);
+    clocks.record_capacity(key, true, Time::ZERO + SECOND);
+    clocks.record_wait(key, false, Time::ZERO + SECOND);
+    clocks.record_capacity(key, true, Time::ZERO + 3 * SECOND);
+    let expected = Timings::from_iter([(Admission, SECOND), (TimingPhase::Source, 2 * SECOND)]);
+    assert_eq!(clocks.compute_timings(key, Time::ZERO + 3 * SECOND), Some(expected));
+}
+
+#[test]
 fn display_the_phases_that_took_time() {
     let timings = Timings::from_iter([(Network, SECOND / 100), (Handshake, 2 * SECOND)]);
     assert_eq!(timings.to_string(), "2.01s (handshake 2.00s, network 10.00ms)");
