@@ -95,7 +95,9 @@ impl<T: 'static> Streams<T> {
     ) -> Poll<Result<Option<Bytes>, StreamError>> {
         let Some((channels, Recv(channel))) = self.find(context, id) else { return context.table.read(id) };
         channels.progress.record_start(Recv(channel));
-        let chunk = ready!(channels.recv.read(context, channel));
+        let chunk = channels.recv.read(context, channel);
+        channels.clocks.record_wait(Recv(channel), chunk.is_pending(), context.link.now());
+        let chunk = ready!(chunk);
         channels.progress.record_consumption(Recv(channel), context.link.now());
         Poll::Ready(Ok(chunk))
     }
