@@ -59,6 +59,14 @@ waits. On first contact the call travels with the handshake, so that round trip 
 `tests/breakdown.rs` pauses real schedulers and workers and slows a reader. `report/tests/phases.rs` delays each phase in
 turn, with and without an offset between the clocks.
 
+In `gigabytes` a download's `source` had a mean of 55 ms, although the bytes are generated. The guess was that a wait for the
+link counted as the source's. It does not: downloads of 10 MB behind a full link at either end have a `source` of 5 to 6 ms in
+380 to 440 ms. With a shard that was only 38% idle it rose to 18 ms. The generator yields between chunks, and the hottest shard of
+`gigabytes` was 10% idle, so the likely cause is the wait for that shard's one thread.
+
+The sum of `/proc/stat` once gave 33 cores of 32, probably because idle time overlaps stolen time. A machine's total is now
+its cores times the period, and idle is the rest.
+
 ## Cost
 
 `peak` with all 6,430 processes and 40,000 handoffs a minute, but 40,000 calls/s and 50 artifacts/s of 100 KB, for 10 s on 18

@@ -15,6 +15,8 @@ use crate::{fault::Shaper, layout::MACHINE_SAMPLE_FILE, plan::LinkOwner, storage
 pub struct MachineSample {
     /// Run time.
     pub time: Duration,
+    /// The idle time is what the other times leave of these cores. The kernel's own count includes some stolen time.
+    pub core_count: u32,
     pub user_time: Duration,
     /// Includes interrupts.
     pub kernel_time: Duration,
@@ -22,7 +24,6 @@ pub struct MachineSample {
     pub disk_time: Duration,
     /// Withheld by the hypervisor.
     pub steal_time: Duration,
-    pub idle_time: Duration,
     /// The machine's CPU pressure, for each core: a task was in a run queue. It overlaps the other times.
     pub core_wait_time: Duration,
     /// Sent and received by the interface that has the machine's address.
@@ -43,13 +44,13 @@ impl MachineSample {
         let get_sent_bytes = |name| interfaces.get(name).map_or(0, |queue| queue.sent_bytes);
         Ok(Self {
             time,
+            core_count: core_times.len() as u32,
             user_time: sum_times(|core| Some(core.user_duration() + core.nice_duration())),
             kernel_time: sum_times(|core| {
                 Some(core.system_duration() + core.irq_duration()? + core.softirq_duration()?)
             }),
             disk_time: sum_times(CpuTime::iowait_duration),
             steal_time: sum_times(CpuTime::steal_duration),
-            idle_time: sum_times(|core| Some(core.idle_duration())),
             core_wait_time: Duration::from_micros(pressure_us) * core_times.len() as u32,
             interface_bytes: interface.map(|interface| [interface.sent_bytes, interface.recv_bytes]),
             link_bytes: devices

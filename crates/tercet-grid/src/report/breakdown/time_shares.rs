@@ -129,9 +129,8 @@ impl BreakdownData {
 
     pub fn add_machine_times(&mut self, plan: &Plan, samples: &[MachineSample]) {
         for sample in samples {
-            let MachineSample { user_time, kernel_time, disk_time, core_wait_time, steal_time, idle_time, .. } =
-                *sample;
-            let total = user_time + kernel_time + disk_time + steal_time + idle_time;
+            let MachineSample { user_time, kernel_time, disk_time, core_wait_time, steal_time, .. } = *sample;
+            let total = sample.time * sample.core_count;
             let times = convert_to_micros([total, user_time, kernel_time, disk_time, core_wait_time, steal_time]);
             self.machine_timelines.entry(plan.machine_index).or_default().push_sample(sample.time, times);
         }

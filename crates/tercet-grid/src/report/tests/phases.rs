@@ -111,7 +111,7 @@ fn shares_of_time_cover_the_scored_period() {
         kernel_time: elapsed / 2,
         disk_time: elapsed / 5,
         steal_time: elapsed * 2 / 5,
-        idle_time: time * 4 - elapsed * 13 / 5,
+        core_count: 4,
         ..MachineSample::default()
     });
     summary.breakdown.add_process_samples(&plan, &process_samples);
