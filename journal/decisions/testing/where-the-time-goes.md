@@ -61,8 +61,9 @@ turn, with and without an offset between the clocks.
 
 In `gigabytes` a download's `source` had a mean of 55 ms, although the bytes are generated. The guess was that a wait for the
 link counted as the source's. It does not: downloads of 10 MB behind a full link at either end have a `source` of 5 to 6 ms in
-380 to 440 ms. With a shard that was only 38% idle it rose to 18 ms. The generator yields between chunks, and the hottest shard of
-`gigabytes` was 10% idle, so the likely cause is the wait for that shard's one thread.
+380 to 440 ms. With a shard that was only 38% idle it rose to 18 ms. The hottest shard of `gigabytes` was 10% idle. The
+library's driver delays a writer on a busy node after it has got capacity, and counted that as the source's time; it now counts as
+`admission`. These figures are from before that change.
 
 The sum of `/proc/stat` once gave 33 cores of 32, probably because idle time overlaps stolen time. A machine's total is now
 its cores times the period, and idle is the rest.
