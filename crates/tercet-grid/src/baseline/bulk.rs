@@ -28,3 +28,34 @@ pub fn stream_chunks(artifact: Artifact) -> impl Stream<Item = Bytes> + Send {
         chunks.next().map(|chunk| (chunk, chunks))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    };
+
+    use futures_util::StreamExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn ready_task_waits_for_few_chunks_of_many_transfers() {
+        let (artifact, chunk_count) =
+            (Artifact { seed: 1, byte_count: 2 * CHUNK_BYTES as u64 }, Arc::<AtomicUsize>::default());
+        for chunk_count in std::iter::repeat_n(Arc::clone(&chunk_count), 20) {
+            tokio::spawn(stream_chunks(artifact).for_each(move |_| {
+                chunk_count.fetch_add(1, Ordering::Relaxed);
+                async {}
+            }));
+        }
+        let mut previous_count = 0;
+        while previous_count < 40 {
+            tokio::task::yield_now().await;
+            let count = chunk_count.load(Ordering::Relaxed);
+            assert!(count - previous_count <= 2, "{} chunks ran between two polls", count - previous_count);
+            previous_count = count;
+        }
+    }
+}

@@ -8,6 +8,10 @@ use crate::workload::{
     tests::{load_all, load_smoke},
 };
 
+/// It leaves 4 of the smoke workload's workers to be residents.
+const STAMPEDE: &str = "stampede=[{ at_s = 1, shard = 'fresh:hot', recipients = 20, window_ms = 1, givers = 1, objects = 1, \
+         giver_calls = 0, read_bytes = { fixed = 0 }, hold_s = 1 }]";
+
 /// Returns the manifest of a run of `workload` on one machine.
 pub fn create_manifest(workload: Workload) -> Manifest {
     let machines = parse_machines("127.1.0.1").unwrap();
@@ -53,11 +57,7 @@ fn every_workload_gives_the_same_plan_from_its_stored_manifest() {
 
 #[test]
 fn residents_are_never_recipients() {
-    let plan = plan_smoke(&[
-        "stampede=[{ at_s = 1, shard = 'fresh:hot', recipients = 20, window_ms = 1, givers = 1, objects = 1, \
-         giver_calls = 0, read_bytes = { fixed = 0 }, hold_s = 1 }]",
-        "fault.0.target=hot",
-    ]);
+    let plan = plan_smoke(&[STAMPEDE, "fault.0.target=hot"]);
     let stampede = &plan.stampedes[0];
     let workers: HashSet<_> = stampede.residents.iter().chain(&stampede.recipients).collect();
     assert_eq!(workers.len(), 50 + 20);
@@ -80,11 +80,7 @@ fn later_link_replaces_the_earlier_for_its_share_and_racks_add_an_uplink() {
 
 #[test]
 fn added_residents_have_the_link_of_workers() {
-    let plan = plan_smoke(&[
-        "stampede=[{ at_s = 1, shard = 'fresh:hot', recipients = 20, window_ms = 1, givers = 1, objects = 1, \
-         giver_calls = 0, read_bytes = { fixed = 0 }, hold_s = 1 }]",
-        "link=[{ target = 'workers', mbit_per_s = 100, queue_ms = 1 }]",
-    ]);
+    let plan = plan_smoke(&[STAMPEDE, "link=[{ target = 'workers', mbit_per_s = 100, queue_ms = 1 }]"]);
     let residents = &plan.stampedes[0].residents;
     assert!(residents.iter().any(|&node| !plan.is_base_node(node)));
     assert!(residents.iter().all(|&node| plan.get_link(node).is_some()));
