@@ -7,6 +7,8 @@ and the simulators had no rate. The grid, the cluster simulator and the benchmar
 
 ## The grid
 
+The kernel has since taken over the queues: see [Links for gigabytes](kernel-links.md).
+
 **Where the queue is.** A `tbf` queue on the loopback interface would need no forwarder, but it is the sender's own
 queue, so TCP gets backpressure from it. The user's bottleneck is a switch port, which only drops. The links therefore use
 the forwarder of the delay faults. Those select packets by a firewall mark, after the socket has chosen its segment size
