@@ -45,7 +45,7 @@ histograms on, was not measured.
 - The last of 24 uploads of 400 kB on a full link was expected to be all admission. A quarter was `network`, and rightly
   so: each upload sends its initial credit at once, and the link needs over a second for those.
 - The wait of a large result for the host's link was expected to need no report. It needs one, since a payload has no `End` frame. The sender
-  must call `Channels::report_timings` once it has written a payload's last byte, which it does not do yet (K81).
+  must call `Channels::report_timings` once it has written a payload's last byte.
 - A writer that had capacity was taken to wait for its source. The grid's downloads then showed a mean of 55 ms in `source`,
   with a source that is always ready. The driver makes such a writer wait for its share of CPU time before it polls the
   source. That wait is now admission. The cause was found by reading, and the grid's run has not been repeated.

@@ -79,6 +79,11 @@ impl Link {
         }
     }
 
+    /// Measures the round trip of the datagram path, if that works.
+    pub fn request_ping(&mut self) {
+        self.datagram.is_ping_due |= self.datagram.is_proven();
+    }
+
     /// Whether the transfer scheduler of either node paces stream bytes.
     fn is_paced(&self, transport: &Transport) -> bool {
         self.is_peer_congested || transport.transfers[Direction::Outgoing].is_congested(transport.now)

@@ -11,7 +11,7 @@ use super::timers::{MAX_ACK_DELAY, PROBE_INTERVAL};
 use super::{Link, LinkEvent, Transport};
 use crate::Time;
 use crate::packet::{Ack, ChannelId, Frame, PathKind, SealedHeader, Segment, SegmentHeader, Source, Timestamp};
-use crate::transfer::{Direction, MIN_BULK_BYTES};
+use crate::transfer::{Direction, MIN_BULK_BYTES, Traffic};
 use crate::wire::{Malformed, Wire};
 
 impl Link {
@@ -109,8 +109,12 @@ impl Link {
         let (sample, peer) = (times[2] - times[0], self.datagram.peer_address.ip());
         self.recovery.round_trip.add_sample(sample);
         self.liveness.set_round_trip(sample);
-        let is_bulk = packet_length.max(self.sender.backlog().unacknowledged) >= MIN_BULK_BYTES;
-        transport.transfers.add_round_trip(self.key, peer, &mut self.recovery.path_delays, times, is_bulk);
+        let traffic = match packet_length.max(self.sender.backlog().unacknowledged) {
+            ..MIN_BULK_BYTES => Traffic::Messages,
+            _ if self.connection.carries_bulk() => Traffic::Connection,
+            _ => Traffic::Datagrams,
+        };
+        transport.transfers.add_round_trip(self.key, peer, &mut self.recovery.path_delays, times, traffic);
         transport.round_trip.add_sample(sample);
     }
 

@@ -128,6 +128,9 @@ impl<T: 'static> Streams<T> {
         let (now, key) = (context.link.now(), context.link.key());
         let is_queued = context.link.transfers().is_some_and(|transfers| transfers[Outgoing].is_queued(key));
         channels.clocks.record_admission(is_queued, channels.recv.has_waiters(), now);
+        for channel in std::mem::take(&mut channels.send.written_payloads) {
+            channels.report_timings(context, Send(channel));
+        }
         if channels.owners.is_empty()
             && let Some(transfers) = context.link.transfers()
         {

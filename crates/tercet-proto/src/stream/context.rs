@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{MIN_WINDOW_BYTES, StreamFrame, StreamTable, rank_payload};
+use super::{MIN_WINDOW_BYTES, StreamFrame, StreamTable, rank_payload, usage};
 use crate::io::SessionKey;
 use crate::link::{Backlog, LinkHandle, MAX_SHORT_STREAM_BYTES};
 use crate::memory::MemoryAccount;
@@ -97,14 +97,18 @@ impl StreamContext<'_, '_> {
         self.update_scheduler(direction, |scheduler, now, _| scheduler.is_congested(now)) == Some(true)
     }
 
-    pub(super) fn report_usage(&mut self, direction: Direction, expected_bytes: usize, held: Backlog) {
+    pub(super) fn report_usage(&mut self, direction: Direction, totals: usage::Usage, held: Backlog) {
         let usage = Usage {
-            expected_bytes,
+            expected_bytes: totals.expected,
+            held_bytes: totals.held,
             unacknowledged_bytes: held.unacknowledged,
             is_backlogged: held.unsent > 0,
             round_trip: self.link.min_round_trip(),
         };
         self.update_scheduler(direction, |scheduler, now, key| scheduler.report_usage(now, key, usage));
+        if self.update_scheduler(direction, |scheduler, _, key| scheduler.poll_probe(key)) == Some(true) {
+            _ = self.link.schedule().map(|(link, _)| link.request_ping());
+        }
     }
 
     /// `min_length` is what the channel's length is known to reach.

@@ -34,6 +34,8 @@ pub(super) struct Senders {
     payloads: BTreeMap<ChannelId, PayloadKind>,
     /// The payloads with unused credit.
     writable_payloads: BTreeSet<ChannelId>,
+    /// The payloads whose last byte was written since the last advance of the session.
+    pub written_payloads: Vec<ChannelId>,
     /// What the receiver has added to the initial credit.
     pub extra_credit: usize,
     /// Why the receiver lets blocked payloads wait.
@@ -44,17 +46,21 @@ pub(super) struct Senders {
     delivered_bytes: u64,
 }
 
+#[derive(Default)]
 struct Sender {
     id: StreamId,
     offset: u64,
     expected_length: Option<u64>,
     /// Absent while the channel uses the initial credit. It is 0 from the `Blocked` frame until the first `Credit`.
     limit: Option<u64>,
+    /// The rest of the chunk that the source last passed to `write`.
+    held_bytes: usize,
     source: Source,
 }
 
-#[derive(PartialEq)]
+#[derive(Default, PartialEq)]
 enum Source {
+    #[default]
     Idle,
     /// It is in `waiters`.
     Queued,
@@ -68,14 +74,14 @@ enum Source {
 
 impl Senders {
     pub fn insert_stream(&mut self, channel: ChannelId, id: StreamId, expected_length: Option<u64>) {
-        self.channels.insert(channel, Sender { id, offset: 0, expected_length, limit: None, source: Source::Idle });
+        self.channels.insert(channel, Sender { id, expected_length, ..Sender::default() });
     }
 
     pub fn insert_payload(&mut self, context: &mut StreamContext, channel: ChannelId, bytes: Bytes, kind: PayloadKind) {
         let (length, expected_length) = (bytes.len(), Some(bytes.len() as u64));
         let has_credit = length <= self.count_initial_credit(self.usage()) && !context.link.is_peer_congested();
         let (limit, source) = ((!has_credit).then_some(0), Source::Payload(bytes));
-        self.channels.insert(channel, Sender { id: StreamId::default(), offset: 0, expected_length, limit, source });
+        self.channels.insert(channel, Sender { expected_length, limit, source, ..Sender::default() });
         self.payloads.insert(channel, kind);
         _ = context.link.update_sender().map(|sender| sender.mark_payload(channel));
         context.account.add(Category::SendStreams, length);
@@ -157,6 +163,7 @@ impl Senders {
             stream.source =
                 if context.is_contended(Outgoing) { Source::Claimed(capacity - length) } else { Source::Idle };
             stream.write(context, channel, chunk.split_to(length));
+            stream.held_bytes = chunk.len();
         });
         Poll::Ready(())
     }
@@ -207,7 +214,7 @@ impl Senders {
         if !self.writable_payloads.is_empty() {
             backlog.unsent = (backlog.unsent - held.unsent).saturating_sub(PAYLOAD_BACKLOG_BYTES);
         }
-        context.report_usage(Outgoing, self.usage().expected, backlog);
+        context.report_usage(Outgoing, self.usage(), backlog);
     }
 
     pub fn has_waiters(&self, context: &StreamContext) -> bool {
@@ -274,6 +281,7 @@ impl Senders {
             && let length @ 1.. = context.take_payload_allowance(Outgoing, end - start, bytes.len() - start)
         {
             _ = context.link.schedule().map(|(link, transport)| link.prepare_payload(transport, bytes.len() - start));
+            self.written_payloads.extend((start + length == bytes.len()).then_some(channel));
             let bytes = bytes.slice(start..start + length);
             self.channels.update(channel, |payload, _| payload.write(context, channel, bytes));
             if !self.waiters.is_empty() {
@@ -349,7 +357,9 @@ impl Metered for Sender {
             _ => (0, 0),
         };
         let uncredited = self.offset.saturating_sub(self.limit.unwrap_or(0)) as usize;
-        Usage { stream_count: 1, buffered, uncredited, expected, ..Usage::default() }
+        // The last chunk already has the rank of its length.
+        let held = if self.find_remainder() == Some(self.held_bytes as u64) { 0 } else { self.held_bytes };
+        Usage { stream_count: 1, buffered, uncredited, expected, held, ..Usage::default() }
     }
 }
 

@@ -27,6 +27,8 @@ struct Handle {
     /// Set when its channel ends.
     timings: Timings,
     is_watched: bool,
+    /// Its source keeps all of its bytes in memory, for this stream alone.
+    is_buffered: bool,
 }
 
 enum State {
@@ -56,11 +58,20 @@ impl StreamTable {
             declared_length: None,
             timings: Timings::default(),
             is_watched: false,
+            is_buffered: false,
         })
     }
 
-    pub fn get_expected_length(&self, id: StreamId) -> Option<u64> {
-        if let State::Unsent(length) = self.handles.get(id)?.state { length } else { None }
+    pub fn mark_buffered(&mut self, id: StreamId) {
+        self.handles[id].is_buffered = true;
+    }
+
+    /// Returns the memory that the source of an unsent stream holds.
+    pub fn count_buffered_bytes(&self, id: StreamId) -> u64 {
+        match self.handles.get(id) {
+            Some(&Handle { state: State::Unsent(Some(length)), is_buffered: true, .. }) => length,
+            _ => 0,
+        }
     }
 
     pub fn set_declared_length(&mut self, id: StreamId, length: Option<u64>) {

@@ -19,6 +19,8 @@ pub(super) struct Usage {
     pub uncredited: usize,
     /// The bytes that sources are about to write, or that the peer is about to deliver.
     pub expected: usize,
+    /// What sources have produced and could not write yet.
+    pub held: usize,
     /// Unused credit beyond each stream's minimum window.
     pub promised: usize,
 }

@@ -14,6 +14,8 @@ const TRICKLE_BYTES_PER_MILLISECOND: u64 = 64;
 /// A flow that was unused for this long starts anew.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_LONG_BYTES: u64 = 256 << 10;
+/// A flow that has moved less, such as one that follows a log, takes too little CPU time to count as running.
+const MIN_RUNNING_BYTES: u64 = 32 << 10;
 const MIN_FLOW_LIMIT_BYTES: usize = 8 << 10;
 /// On a long round trip, a flow with a known remainder keeps its priority until it has this share of the rate. Within the
 /// limit of a short one, all flows would take turns.
@@ -39,6 +41,11 @@ pub(super) struct Flow {
     pub recent_bytes: usize,
     /// Its path has not sent all of its bytes.
     pub is_backlogged: bool,
+    /// What it must still write before its sources hold no chunk.
+    held_bytes: usize,
+    pub last_grant: Grant,
+    /// It counts toward the partition's running flows.
+    pub was_running: bool,
     /// Present while it waits for a grant.
     pub request: Option<Request>,
     /// Its entry in the queue.
@@ -47,6 +54,18 @@ pub(super) struct Flow {
     pub timer: Timer,
     /// While it is present, the flow is no part of the node's measurements and limits.
     pub exemption: Option<Box<Exemption>>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Grant {
+    /// The part that was not refunded.
+    pub byte_count: usize,
+    /// It came from the share of the oldest flows.
+    pub is_by_age: bool,
+    /// It continued the chunk that an earlier grant had begun.
+    is_for_held_bytes: bool,
+    /// Until when the flow counts as running.
+    pub running_until: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -118,6 +137,29 @@ impl Flow {
             Some(self.request.filter(|earlier| !earlier.is_predicted).map_or(request, |earlier| earlier.min(request)));
     }
 
+    /// Ends its request. It counts as running for at most `lifetime` and two round trips.
+    pub fn receive_grant(&mut self, now: Time, byte_count: usize, is_by_age: bool, lifetime: Duration) {
+        let is_for_held_bytes = self.is_finishing_chunk();
+        self.last_grant = Grant {
+            byte_count,
+            is_by_age: is_by_age || (is_for_held_bytes && self.last_grant.is_by_age),
+            is_for_held_bytes,
+            running_until: now + lifetime + 2 * self.round_trip,
+        };
+        // A session with a series of short transfers must not stay the oldest.
+        if self.request.take().is_some_and(|request| request.ends_within(byte_count)) {
+            self.passed_over_at = now;
+        }
+        // With a byte to spare, the source would produce another chunk.
+        self.allowance = if is_for_held_bytes { byte_count.min(self.held_bytes) } else { byte_count };
+        self.held_bytes = self.held_bytes.saturating_sub(byte_count);
+    }
+
+    /// Whether it waits for a grant, and has no bytes on its path.
+    pub fn is_waiting(&self) -> bool {
+        self.request.is_some() && self.in_flight_bytes == 0
+    }
+
     /// In the fallback a backlog is expected, unless it lasts.
     pub fn compute_priority(&self, status: &PacerStatus) -> Option<Priority> {
         let Request { remaining_bytes, is_predicted } = self.request?;
@@ -132,7 +174,25 @@ impl Flow {
             self.charged_bytes / max_charged_bytes
         };
         let saturation = multiple.min(MAX_SATURATION.into()) as u8;
+        let remaining_bytes = if self.is_finishing_chunk() { self.held_bytes as u64 } else { remaining_bytes };
         Some(Priority { saturation, remaining_bytes, started_at: self.started_at })
+    }
+
+    /// Whether it ranks by the rest of its chunk, so that it holds no memory during a longer wait.
+    fn is_finishing_chunk(&self) -> bool {
+        self.request.is_some_and(|request| (1..request.remaining_bytes).contains(&(self.held_bytes as u64)))
+    }
+
+    /// A grant for held bytes earns no priority for further ones, which the session's other streams may have read.
+    pub fn set_held_bytes(&mut self, byte_count: usize) {
+        self.held_bytes = if self.last_grant.is_for_held_bytes { self.held_bytes.min(byte_count) } else { byte_count };
+    }
+
+    /// Whether it still uses its latest grant: for bytes in flight, or in a wait for its source or for credit.
+    pub fn is_running(&self, now: Time) -> bool {
+        now < self.last_grant.running_until
+            && !self.is_waiting()
+            && !(1..MIN_RUNNING_BYTES).contains(&(self.transferred_bytes + self.prepaid_bytes as u64))
     }
 
     /// Whether its transfers are worth a connection.

@@ -26,7 +26,11 @@ impl RecentLengths {
     /// Returns the rank of a transfer that has reached `offset`, which is comparable to a known remainder.
     pub fn compute_rank(&self, offset: u64) -> u64 {
         let (first_class, min_count) = (find_class(offset), MIN_SHARE * self.0.iter().sum::<f32>().max(1.0));
-        let counts = self.0[first_class..].iter().map(|count| count + min_count);
+        // A flow near the end of its class has passed most of the lengths for which `min_count` stands.
+        let class_end = FIRST_CLASS_BYTES << first_class;
+        let remaining_share = (class_end.saturating_sub(offset) as f32 / (class_end / 2) as f32).clamp(MIN_SHARE, 1.0);
+        let shares = std::iter::once(remaining_share).chain(std::iter::repeat(1.0));
+        let counts = self.0[first_class..].iter().zip(shares).map(|(count, share)| count + share * min_count);
         let (mut active_count, mut ended_count) = (counts.clone().sum::<f32>(), 0.0);
         let (mut start, mut cost, mut rank) = (offset, 0.0, f32::MAX);
         for (count, class) in counts.zip(first_class..) {

@@ -4,8 +4,10 @@
 //! grants credit for them. The rate therefore covers both paths, and a queued transfer has no backlog that needs a
 //! connection. Small messages, acknowledgements and handshakes bypass it.
 
+mod age_share;
 mod base_delay;
 mod capacity;
+mod concurrency;
 mod contention;
 mod exemption;
 mod fallback;
@@ -14,6 +16,7 @@ mod foreign_delay;
 mod lengths;
 mod one_way_delay;
 mod pacer;
+mod probe;
 mod rate;
 mod scheduler;
 #[cfg(test)]
@@ -47,8 +50,19 @@ pub(crate) struct Usage {
     /// The bytes that sources are about to write, or that have credit and have not arrived.
     pub expected_bytes: usize,
     pub unacknowledged_bytes: usize,
+    /// What remains of the chunks that sources have produced, and that did not fit their grants.
+    pub held_bytes: usize,
     pub is_backlogged: bool,
     pub round_trip: Duration,
+}
+
+/// What a session was transferring when it measured a round trip.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Traffic {
+    Messages,
+    Datagrams,
+    /// The round trip includes the wait behind the session's own bytes: in both sockets, and at the link of a slower peer.
+    Connection,
 }
 
 /// The delays of one session's path without queueing.
@@ -80,7 +94,7 @@ impl Transfers {
         Self { schedulers, own_addresses: self.own_addresses.clone() }
     }
 
-    /// `is_bulk` tells whether the session has transfers. Other sessions may use another interface.
+    /// Only sessions with transfers count, since others may use another interface.
     #[inline]
     pub fn add_round_trip(
         &mut self,
@@ -88,17 +102,19 @@ impl Transfers {
         peer: IpAddr,
         path: &mut PathDelays,
         times: [Time; 3],
-        is_bulk: bool,
+        traffic: Traffic,
     ) {
         let (now, sample, schedulers) = (times[2], times[2] - times[0], &mut self.schedulers);
         let find_queue_delay =
             || schedulers[0].find_queue_delay(now, sample).max(schedulers[1].find_queue_delay(now, sample));
         let delay = path.round_trip.add_sample(now, sample, find_queue_delay);
         let delays = path.one_way.split_delay(times, delay);
-        let is_evidence = is_bulk && !self.own_addresses.contains(&peer);
+        let has_transfers =
+            traffic != Traffic::Messages || schedulers.iter().any(|scheduler| scheduler.is_probed(now, key));
+        let is_evidence = has_transfers && !self.own_addresses.contains(&peer);
         for (scheduler, delay) in schedulers.iter_mut().zip(delays) {
             if !scheduler.update_exemption(now, key, sample) && is_evidence {
-                scheduler.add_delay(now, delay, sample);
+                scheduler.add_delay(now, delay, sample, traffic == Traffic::Connection);
             }
         }
     }
@@ -113,7 +129,12 @@ impl Transfers {
         self.schedulers.iter_mut().for_each(|scheduler| scheduler.is_cpu_busy = is_busy);
     }
 
-    /// Returns a queued session that has received an allowance.
+    /// Adjusts the number of concurrent transfers after a period in which the threads were busy or had time left.
+    pub fn record_cpu_usage(&mut self, is_saturated: bool) {
+        self.schedulers.iter_mut().for_each(|scheduler| scheduler.concurrency.record_cpu_usage(is_saturated));
+    }
+
+    /// Returns a queued session that has received an allowance, or that must send a ping.
     #[inline]
     pub fn poll_grant(&mut self, now: Time) -> Option<SessionKey> {
         self.schedulers.iter_mut().find_map(|scheduler| scheduler.poll_grant(now))
@@ -121,7 +142,7 @@ impl Transfers {
 
     #[inline]
     pub fn is_grant_due(&self, now: Time) -> bool {
-        self.schedulers.iter().any(|scheduler| scheduler.find_grant_time().is_some_and(|time| time <= now))
+        self.schedulers.iter().any(|scheduler| scheduler.is_grant_due(now))
     }
 
     pub fn is_queued(&self, key: SessionKey) -> bool {

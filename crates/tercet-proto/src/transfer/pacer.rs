@@ -15,7 +15,6 @@ use crate::timers::RateLimiter;
 const CONGESTION_PERIOD: Duration = Duration::from_millis(100);
 /// The link's unused time that can still be granted, if its queue allows. It covers the lateness of the runtime's timers.
 const MAX_BURST: Duration = Duration::from_millis(2);
-const MAX_REFUND: Duration = Duration::from_millis(8);
 /// Bytes that were not admitted delay the others by at most this.
 const MAX_DEBT: Duration = Duration::from_millis(20);
 /// A grant leaves as one burst, so it is small unless that would cost too much CPU time at the link's rate.
@@ -38,7 +37,7 @@ const MIN_FALLBACK_NODE_BYTES: usize = 512 * KIB;
 /// with a short queue, and the rate would follow them. Further incoming streams would delay the credit of payloads.
 const MAX_EXTENDED_NODE_BYTES: usize = MIB;
 /// The flows that together may fill the limit without that extension. More would compete in the kernel with the connections of payloads.
-const FALLBACK_FLOW_COUNT: usize = 3;
+const FALLBACK_FLOW_COUNT: usize = 4;
 /// In the fallback, payloads and long streams get at least this much at once, which is worth a connection.
 pub(super) const FALLBACK_GRANT_BYTES: usize = 64 * KIB;
 
@@ -48,9 +47,7 @@ pub(super) struct Pacer {
     controller: RateController,
     /// When the bytes that were admitted so far will have passed the link.
     free_at: Time,
-    /// The time of granted bytes that were not used. It halves the cost of the next grants.
-    refund: Duration,
-    /// In the fallback, the time of pauses and of further unused bytes. It pays for bytes beyond a reservation.
+    /// In the fallback, the time of pauses and of unused grants. It pays for bytes beyond a reservation.
     spare_time: Duration,
     /// In the fallback, when the payloads so far would have passed the link by themselves.
     payloads_free_at: Time,
@@ -63,6 +60,7 @@ pub(super) struct Pacer {
     pub exemptions: RateLimiter,
     /// When a partition last reported.
     running_at: Time,
+    measured_until: Time,
 }
 
 /// A partition's copy of the pacer's state.
@@ -78,6 +76,8 @@ pub(super) struct PacerStatus {
     pub is_fallback: bool,
     pub rate: f64,
     pub queue_depth: Duration,
+    /// Until when the samples of datagrams make those of connections unnecessary.
+    pub measured_until: Time,
 }
 
 /// The right to grant `byte_count` bytes from `start` on.
@@ -95,7 +95,12 @@ impl Pacer {
     pub fn status(&self) -> PacerStatus {
         let RateController { fallback, peak_round_trip, queue_depth, .. } = &self.controller;
         let (max_node_bytes, max_flow_bytes, charge_lifetime) = if fallback.is_active() {
-            let window = fallback.min_rate * (FALLBACK_HORIZON + fallback.min_round_trip()).as_secs_f64();
+            let horizon = match self.is_outgoing {
+                true => FALLBACK_HORIZON + fallback.min_round_trip(),
+                // A payload cannot overtake bytes that have credit, so their wait must not raise the limit.
+                false => FALLBACK_HORIZON * 3 / 4 + self.controller.find_base_round_trip(),
+            };
+            let window = fallback.min_rate * horizon.as_secs_f64();
             let window = (window as usize).max(MIN_FALLBACK_NODE_BYTES);
             let delivered_bytes = fallback.find_peak_throughput() * FALLBACK_CHARGE_LIFETIME.as_secs_f64();
             let extended_window =
@@ -114,6 +119,7 @@ impl Pacer {
             is_fallback: fallback.is_active(),
             rate: self.controller.rate,
             queue_depth: *queue_depth,
+            measured_until: self.measured_until,
         }
     }
 
@@ -149,14 +155,18 @@ impl Pacer {
         if let Some(min_base) = observations.min_base {
             self.recent_delays.add_samples(now, min_base, observations.max_delay);
         }
+        if observations.has_datagram_sample {
+            self.measured_until = now + 2 * self.controller.find_round_duration();
+        }
         self.controller.observations.merge(observations);
         self.controller.update_rate(now);
         let byte_count = observations.admitted_bytes;
         let duration = self.compute_duration(byte_count.unsigned_abs());
         self.spare_time = self.spare_time.min(self.find_horizon());
         if byte_count < 0 {
-            self.spare_time += (self.refund + duration).saturating_sub(MAX_REFUND);
-            self.refund = (self.refund + duration).min(MAX_REFUND);
+            let free_at = self.free_at.saturating_sub(duration).max(self.find_earliest_start(now).min(self.free_at));
+            self.spare_time += duration - (self.free_at - free_at);
+            self.free_at = free_at;
         } else if byte_count > 0 {
             let cost = duration.saturating_sub(self.spare_time);
             self.spare_time -= duration - cost;
@@ -211,9 +221,7 @@ impl Pacer {
     fn reserve_bytes(&mut self, now: Time, byte_count: usize) -> Reservation {
         let start = self.find_start(now);
         self.controller.observations.admitted_bytes += byte_count as isize;
-        let duration = self.compute_duration(byte_count);
-        let refund = self.refund.min(duration / 2);
-        (self.free_at, self.refund) = (start + (duration - refund), self.refund - refund);
+        self.free_at = start + self.compute_duration(byte_count);
         Reservation { start, byte_count }
     }
 
@@ -226,7 +234,11 @@ impl Pacer {
     }
 
     fn find_start(&self, now: Time) -> Time {
-        self.free_at.max(now.saturating_sub(MAX_BURST.min(self.controller.queue_depth / 4)))
+        self.free_at.max(self.find_earliest_start(now))
+    }
+
+    fn find_earliest_start(&self, now: Time) -> Time {
+        now.saturating_sub(MAX_BURST.min(self.controller.queue_depth / 4))
     }
 
     fn count_bytes(&self, duration: Duration) -> usize {

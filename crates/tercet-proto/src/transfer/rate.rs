@@ -55,6 +55,7 @@ pub(super) struct Observations {
     pub base_sum: Duration,
     pub sample_count: u32,
     pub max_delay: Duration,
+    pub has_datagram_sample: bool,
     /// Refunds can make it negative.
     pub admitted_bytes: isize,
     pub delivered_bytes: usize,
@@ -90,6 +91,7 @@ impl Observations {
         self.sample_count += other.sample_count;
         self.late_bytes += other.late_bytes;
         self.max_delay = self.max_delay.max(other.max_delay);
+        self.has_datagram_sample |= other.has_datagram_sample;
         self.admitted_bytes += other.admitted_bytes;
         self.delivered_bytes += other.delivered_bytes;
         self.lost_bytes += other.lost_bytes;
@@ -129,6 +131,14 @@ impl RateController {
         self.updated_at = self.updated_at + duration;
     }
 
+    pub fn find_base_round_trip(&self) -> Duration {
+        self.delays.1.saturating_sub(self.delays.0)
+    }
+
+    pub fn find_round_duration(&self) -> Duration {
+        self.delays.1.max(MIN_ROUND_DURATION)
+    }
+
     /// Discards what was learned about a bottleneck that a transfer of `rate` has not shared.
     pub fn raise_rate(&mut self, rate: f64) {
         let Self { updated_at, sampled_at, .. } = *self;
@@ -147,7 +157,7 @@ impl RateController {
         if observations.min_delay.is_some()
             && self.sampled_at.replace(now).is_none_or(|time| now - time > RESTART_TIMEOUT)
         {
-            self.capacity.restart(self.delays.1.saturating_sub(self.delays.0), round_trip - delay);
+            self.capacity.restart(self.find_base_round_trip(), round_trip - delay);
         }
         (self.updated_at, self.delays) = (now, (delay, round_trip));
         let (rounds, round_seconds) =

@@ -1,7 +1,6 @@
 //! The order in which one partition's sessions use one direction of the node's link.
 
 use std::collections::BTreeSet;
-use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -9,11 +8,14 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::age_share::AgeShare;
+use super::concurrency::ConcurrencyLimit;
 use super::contention::{MESSAGE_PERIOD, TRANSFER_PERIOD};
 use super::exemption::{EXEMPTION_INTERVAL, Exemption};
 use super::flow::{Flow, MAX_SATURATION, Priority};
 use super::lengths::RecentLengths;
 use super::pacer::{FALLBACK_GRANT_BYTES, Pacer, PacerStatus, Reservation};
+use super::probe::{MIN_PROBED_RATE, Probe};
 use super::rate::Observations;
 use super::{Direction, MAX_UNSCHEDULED_BYTES, MIN_BULK_BYTES, Usage};
 use crate::Time;
@@ -24,11 +26,6 @@ use crate::timers::TIMER_GRANULARITY;
 
 /// A longer queue shows that the link is congested.
 const MAX_SHORT_QUEUE_LENGTH: usize = 2;
-/// The oldest flow gets one byte for this many that are granted by priority.
-const PRIORITY_BYTES_PER_OLDEST_BYTE: isize = 7;
-/// Every this many grants of that share, one goes in turn to the flows that were passed over for this long, so that none starves.
-const OLDEST_GRANTS_PER_TURN: u8 = 16;
-const MIN_TURN_WAIT: Duration = Duration::from_secs(1);
 const MIN_NODE_LIMIT_BYTES: usize = 64 * KIB;
 /// The time between two grants while the CPU is the bottleneck.
 const BUSY_GRANT_INTERVAL: Duration = Duration::from_millis(1);
@@ -60,19 +57,15 @@ pub(crate) struct TransferScheduler {
     running_at: Time,
     resumed_at: Option<Time>,
     pub(super) is_cpu_busy: bool,
+    pub(super) concurrency: ConcurrencyLimit,
+    probe: Probe,
 
     flows: FxHashMap<SessionKey, Flow>,
     queue: BTreeSet<(Priority, SessionKey)>,
-    /// The queued flows below `MAX_SATURATION`, by `Flow::passed_over_at`.
-    queue_by_age: BTreeSet<(Time, SessionKey)>,
+    age_share: AgeShare,
     lengths: RecentLengths,
     timers: TimerSet<SessionKey>,
     charged_bytes: usize,
-    /// The next grant goes to the oldest flow if this is positive.
-    oldest_deficit: isize,
-    /// The grants of that share since the latest turn, and the entry of `queue_by_age` that had the turn.
-    oldest_grant_count: u8,
-    last_turn: (Time, SessionKey),
 }
 
 /// The operations of sessions.
@@ -117,7 +110,7 @@ impl TransferScheduler {
             return allowance;
         }
         self.request_grant(now, key, remaining_bytes);
-        if self.queue.len() == 1 && self.poll_grant(now).is_some() {
+        if self.queue.len() == 1 && self.grant_next(now).is_some() {
             return self.flows[&key].allowance;
         }
         if self.flows[&key].needs_exemption(now)
@@ -173,6 +166,7 @@ impl TransferScheduler {
                 let unused_bytes = flow.allowance + flow.prepaid_bytes.saturating_sub(usage.expected_bytes);
                 (flow.allowance, flow.prepaid_bytes) = (0, flow.prepaid_bytes.min(usage.expected_bytes));
                 (flow.is_backlogged, flow.round_trip) = (usage.is_backlogged, usage.round_trip);
+                flow.set_held_bytes(usage.held_bytes);
                 flow.set_in_flight(usage.expected_bytes + usage.unacknowledged_bytes);
                 let Some(exemption) = &mut flow.exemption else { return Some(unused_bytes) };
                 exemption.allowance = exemption.allowance.saturating_add(unused_bytes);
@@ -180,8 +174,13 @@ impl TransferScheduler {
             });
             let Some(unused_bytes) = unused_bytes else { return };
             self.observations.has_backlog |= usage.expected_bytes + usage.unacknowledged_bytes > MIN_NODE_LIMIT_BYTES;
-            self.observations.admitted_bytes -= unused_bytes as isize;
+            self.refund_bytes(key, unused_bytes);
         }
+    }
+
+    /// Returns whether the session must send a ping.
+    pub fn poll_probe(&mut self, key: SessionKey) -> bool {
+        self.probe.sender.take_if(|sender| *sender == key).is_some()
     }
 
     /// Records `byte_count` bytes that were written or have arrived, and charges those that had no grant.
@@ -236,13 +235,21 @@ impl TransferScheduler {
         Self { node: self.node.clone(), partition_index, ..Self::default() }
     }
 
-    pub(super) fn add_delay(&mut self, now: Time, delay: Duration, round_trip: Duration) {
+    pub(super) fn add_delay(&mut self, now: Time, delay: Duration, round_trip: Duration, is_connection: bool) {
         self.detect_pause(now);
         // The first packets after a pause have waited for its end.
         if self.resumed_at.is_some_and(|time| now - time < TIMER_GRANULARITY) || self.flows.is_empty() {
             return;
         }
-        let sample = Observations::from_sample(delay, round_trip);
+        if is_connection && self.is_contended(now) && self.status.rate >= MIN_PROBED_RATE {
+            let waiters = self.queue.iter().rev().skip_while(|(priority, _)| priority.saturation > 0);
+            self.probe.request_ping(now, waiters.map(|&(_, key)| key), |key| self.flows[key].is_waiting());
+            if now < self.status.measured_until {
+                return;
+            }
+        }
+        let sample =
+            Observations { has_datagram_sample: !is_connection, ..Observations::from_sample(delay, round_trip) };
         // The queue of unscheduled transfers matters only to the base delays of new sessions.
         let unscheduled = Observations { min_base: sample.min_base, max_delay: delay, ..Observations::default() };
         self.observations.merge(if self.is_contended(now) { sample } else { unscheduled });
@@ -274,6 +281,15 @@ impl TransferScheduler {
         self.flows.get(&key).is_some_and(|flow| flow.request.is_some())
     }
 
+    pub(super) fn is_probed(&self, now: Time, key: SessionKey) -> bool {
+        self.probe.is_active(now) && self.flows.get(&key).is_some_and(Flow::is_waiting)
+    }
+
+    #[inline]
+    pub(super) fn is_grant_due(&self, now: Time) -> bool {
+        self.probe.unscheduled_sender.is_some() || self.find_grant_time().is_some_and(|time| time <= now)
+    }
+
     pub(super) fn queue_length(&self) -> usize {
         self.queue.len()
     }
@@ -282,15 +298,22 @@ impl TransferScheduler {
     /// has to wake another.
     #[inline]
     pub(super) fn find_grant_time(&self) -> Option<Time> {
-        self.queue.first()?;
+        let (_, key) = self.queue.first()?;
+        if self.concurrency.is_reached() && !self.flows[key].was_running {
+            return None;
+        }
         let limit = self.status.max_node_bytes.max(MIN_NODE_LIMIT_BYTES);
         let is_at_limit = self.charged_bytes >= limit / 16 && self.node.charged_bytes.load(Relaxed) >= limit;
         let earliest = if self.is_cpu_busy { self.granted_at + BUSY_GRANT_INTERVAL } else { Time::ZERO };
         (!is_at_limit).then(|| self.reservation.map_or(earliest, |reservation| reservation.start.max(earliest)))
     }
 
-    /// Returns a queued session that has received an allowance.
+    /// Returns a queued session that has received an allowance, or that must send a ping.
     pub(super) fn poll_grant(&mut self, now: Time) -> Option<SessionKey> {
+        self.probe.unscheduled_sender.take().or_else(|| self.grant_next(now))
+    }
+
+    fn grant_next(&mut self, now: Time) -> Option<SessionKey> {
         if self.observations.delivered_bytes > 0 {
             self.update_pacer(now, |_| ());
         }
@@ -300,25 +323,23 @@ impl TransferScheduler {
         }
         let Reservation { byte_count, .. } = self.reservation.take_if(|reservation| reservation.start <= now)?;
         self.granted_at = now;
-        let oldest = (self.oldest_deficit > 0).then(|| self.select_old_flow(now)).flatten();
+        let oldest = self.age_share.select_flow(now);
         let key = oldest.or_else(|| self.find_shortest_flow(now))?;
         let byte_count = self.extend_grant(key, byte_count);
-        self.update_flow(now, key, |flow| {
-            // A session with a series of short transfers must not stay the oldest.
-            if flow.request.take().is_some_and(|request| request.ends_within(byte_count)) {
-                flow.passed_over_at = now;
-            }
-            flow.allowance = byte_count;
+        let lifetime = self.status.charge_lifetime;
+        let (is_by_age, allowance) = self.update_flow(now, key, |flow| {
+            flow.receive_grant(now, byte_count, oldest.is_some(), lifetime);
+            (flow.last_grant.is_by_age, flow.allowance)
         });
-        let weight = if oldest.is_some() { -PRIORITY_BYTES_PER_OLDEST_BYTE } else { 1 };
-        self.oldest_deficit = (self.oldest_deficit + weight * byte_count as isize).min(byte_count as isize);
+        self.age_share.record_grant(byte_count, is_by_age);
+        self.refund_bytes(key, byte_count - allowance);
         Some(key)
     }
 
     pub(super) fn remove_session(&mut self, now: Time, key: SessionKey) {
         if self.flows.contains_key(&key) {
             let length = self.update_flow(now, key, |flow| {
-                flow.request = None;
+                (flow.request, flow.last_grant.running_until) = (None, Time::ZERO);
                 flow.transferred_bytes
             });
             if length > 0 {
@@ -359,20 +380,25 @@ impl TransferScheduler {
         extended
     }
 
+    /// Returns the link's time for `byte_count` unused bytes of the session's grant.
+    fn refund_bytes(&mut self, key: SessionKey, byte_count: usize) {
+        if byte_count == 0 {
+            return;
+        }
+        self.observations.admitted_bytes -= byte_count as isize;
+        if let Some(reservation) = &mut self.reservation {
+            let duration = Duration::from_secs_f64(byte_count as f64 / self.status.rate);
+            reservation.start = reservation.start.saturating_sub(duration);
+        }
+        let Some(Flow { last_grant, .. }) = self.flows.get_mut(&key) else { return };
+        let granted_bytes = byte_count.min(last_grant.byte_count);
+        last_grant.byte_count -= granted_bytes;
+        self.age_share.record_refund(granted_bytes, last_grant.is_by_age);
+    }
+
     fn request_grant(&mut self, now: Time, key: SessionKey, remaining_bytes: Option<u64>) {
         let lengths = self.lengths;
         self.update_flow(now, key, |flow| flow.request_grant(remaining_bytes, &lengths));
-    }
-
-    fn select_old_flow(&mut self, now: Time) -> Option<SessionKey> {
-        let oldest = *self.queue_by_age.first()?;
-        self.oldest_grant_count = (self.oldest_grant_count + 1) % OLDEST_GRANTS_PER_TURN;
-        if self.oldest_grant_count > 0 {
-            return Some(oldest.1);
-        }
-        let next = self.queue_by_age.range((Excluded(self.last_turn), Unbounded)).next();
-        self.last_turn = next.filter(|next| now - next.0 >= MIN_TURN_WAIT).map_or(oldest, |&next| next);
-        Some(self.last_turn.1)
     }
 
     /// Renews the predictions at the front of the queue, since transfers may have ended after they were made.
@@ -434,22 +460,27 @@ impl TransferScheduler {
     fn update_flow<T>(&mut self, now: Time, key: SessionKey, change: impl FnOnce(&mut Flow) -> T) -> T {
         let flow = self.flows.entry(key).or_default();
         let (previous_charge, previous_age) = (flow.charged_bytes, flow.passed_over_at);
+        self.concurrency.running_count -= usize::from(flow.was_running);
         flow.record_activity(now);
         let output = change(flow);
         let priority = flow.compute_priority(&self.status);
         if priority != flow.priority {
             if let Some(previous) = std::mem::replace(&mut flow.priority, priority) {
                 self.queue.remove(&(previous, key));
-                self.queue_by_age.remove(&(previous_age, key));
+                self.age_share.queue.remove(&(previous_age, key));
             }
             self.queue.extend(priority.zip(Some(key)));
             let eligible = priority.filter(|new| new.saturation < MAX_SATURATION);
-            self.queue_by_age.extend(eligible.map(|_| (flow.passed_over_at, key)));
+            self.age_share.queue.extend(eligible.map(|_| (flow.passed_over_at, key)));
         }
-        if flow.charged_bytes > 0 {
-            self.timers.arm(&mut flow.timer, key, now + self.status.charge_lifetime + 2 * flow.round_trip);
-        } else {
+        flow.was_running = flow.is_running(now);
+        self.concurrency.running_count += usize::from(flow.was_running);
+        if previous_charge == 0 || flow.charged_bytes == 0 {
             self.timers.disarm(&mut flow.timer, key);
+        }
+        let expiry = (flow.charged_bytes > 0).then(|| now + self.status.charge_lifetime + 2 * flow.round_trip);
+        if let Some(deadline) = expiry.or(flow.was_running.then_some(flow.last_grant.running_until)) {
+            self.timers.arm(&mut flow.timer, key, deadline);
         }
         if let difference @ 1.. = flow.charged_bytes.wrapping_sub(previous_charge) {
             self.charged_bytes = self.charged_bytes.wrapping_add(difference);

@@ -149,7 +149,7 @@ fn grant_less_while_the_cpu_is_busy() {
         batch.finish_transfers(5);
         batch.now - Time::ZERO
     });
-    assert!(durations[1] > 2 * durations[0], "durations={durations:?}");
+    assert!(2 * durations[1] > 3 * durations[0], "durations={durations:?}");
     // The interval applies at once, before the rate has followed.
     let mut batch = Batch::start(vec![100_000; 10], true);
     batch.transfers.set_cpu_busy(true);
@@ -484,4 +484,102 @@ fn keep_the_rate_while_no_peer_answers() {
         controller.update_rate(now);
     }
     assert!(controller.rate > 5e6, "rate={}", controller.rate);
+}
+
+#[test]
+fn charge_a_short_transfer_only_its_bytes() {
+    let mut batch = Batch::start(vec![1000; 1000], true);
+    let seconds = batch.finish_transfers(900) as f64 / capacity::INITIAL_RATE;
+    assert!((batch.now - Time::ZERO).as_secs_f64() < 1.1 * seconds, "now={:?} seconds={seconds}", batch.now);
+}
+
+/// Returns schedulers in which `count` sessions have just requested their first grant.
+fn queue_sessions(count: usize, remainder: Option<u64>) -> (Transfers, Vec<SessionKey>) {
+    let (mut transfers, keys) = (Transfers::default(), create_keys(count));
+    fill_link(&mut transfers, Outgoing);
+    keys.iter().for_each(|&key| _ = transfers[Outgoing].poll_allowance(Time::ZERO, key, remainder));
+    for &key in &keys[..3] {
+        transfers.remove_session(Time::ZERO, key);
+    }
+    (transfers, keys[3..].to_vec())
+}
+
+#[test]
+fn finish_a_chunk_before_other_sources_produce_one() {
+    const CHUNK_BYTES: usize = 128 * KIB;
+    let ((mut transfers, keys), mut now) = (queue_sessions(200, None), Time::ZERO);
+    let mut held_bytes = vec![0; keys.len()];
+    for _ in 0..5000 {
+        let key = wait_for_grant(&mut transfers, &mut now);
+        let (scheduler, held) = (&mut transfers[Outgoing], &mut held_bytes[keys.binary_search(&key).unwrap()]);
+        while let allowance @ 1.. = scheduler.poll_allowance(now, key, None) {
+            scheduler.consume_allowance(now, key, allowance);
+            scheduler.record_transfer(now, key, allowance);
+            *held = (*held + CHUNK_BYTES - allowance) % CHUNK_BYTES;
+        }
+        scheduler.report_usage(now, key, Usage { held_bytes: *held, ..Usage::default() });
+        let holder_count = held_bytes.iter().filter(|&&byte_count| byte_count > 0).count();
+        assert!(holder_count <= 4, "holder_count={holder_count} now={now:?}");
+    }
+}
+
+/// Returns the number of grants in the next 9 ms. Each finds its source pending, and is refunded.
+fn count_pending_sources(transfers: &mut Transfers, now: &mut Time) -> usize {
+    let (end, mut count) = (*now + 9 * MILLISECOND, 0);
+    while let Some(deadline) = transfers.next_deadline().filter(|&deadline| deadline < end) {
+        *now = deadline.max(*now);
+        if let Some(key) = transfers.poll_grant(*now) {
+            transfers[Outgoing].report_usage(*now, key, Usage::default());
+            count += 1;
+        }
+    }
+    count
+}
+
+#[test]
+fn run_few_transfers_while_the_cpu_is_saturated() {
+    let ((mut transfers, _), mut now) = (queue_sessions(1000, Some(4_000_000)), Time::ZERO);
+    transfers.record_cpu_usage(true);
+    assert_eq!(count_pending_sources(&mut transfers, &mut now), 8);
+    // Sources that stay pending stop counting.
+    wait_for_grant(&mut transfers, &mut now);
+    assert!(now < Time::ZERO + 20 * MILLISECOND, "now={now:?}");
+    (0..25).for_each(|_| transfers.record_cpu_usage(false));
+    assert!(count_pending_sources(&mut transfers, &mut now) > 900);
+}
+
+#[test]
+fn ping_a_waiting_session_and_ignore_the_delay_of_connections() {
+    let (peer, mut now) = (Ipv4Addr::new(10, 0, 0, 1).into(), Time::ZERO);
+    let ((mut transfers, keys), mut ping_count) = (queue_sessions(100, Some(1 << 30)), 0);
+    let (mut paths, mut byte_count) = (Vec::from_iter(keys.iter().map(|_| PathDelays::default())), 0);
+    let mut add_sample = |transfers: &mut Transfers, now: Time, key, delay: Duration, traffic| {
+        let times = [now.saturating_sub(BASE_ROUND_TRIP + delay), now.saturating_sub(MILLISECOND), now];
+        transfers.add_round_trip(key, peer, &mut paths[keys.binary_search(&key).unwrap()], times, traffic);
+    };
+    now = now + BASE_ROUND_TRIP;
+    keys.iter().for_each(|&key| add_sample(&mut transfers, now, key, Duration::ZERO, Traffic::Messages));
+    while now < Time::ZERO + 300 * MILLISECOND && byte_count < 1000 * MIB {
+        let key = wait_for_grant(&mut transfers, &mut now);
+        let scheduler = &mut transfers[Outgoing];
+        if scheduler.poll_probe(key) {
+            ping_count += 1;
+            add_sample(&mut transfers, now, key, Duration::ZERO, Traffic::Messages);
+            continue;
+        }
+        while let allowance @ 1.. = scheduler.poll_allowance(now, key, Some(1 << 30)) {
+            scheduler.consume_allowance(now, key, allowance);
+            scheduler.record_transfer(now, key, allowance);
+            scheduler.record_delivery(now, key, allowance);
+            byte_count += allowance;
+        }
+        scheduler.report_usage(now, key, Usage::default());
+        match byte_count < 10 * MIB {
+            true => add_sample(&mut transfers, now, key, Duration::ZERO, Traffic::Datagrams),
+            false => add_sample(&mut transfers, now, key, 5 * MILLISECOND, Traffic::Connection),
+        }
+    }
+    let duration_ms = (now - Time::ZERO).as_millis();
+    assert!(duration_ms < 300, "byte_count={byte_count}");
+    assert!((1..=duration_ms).contains(&ping_count), "{ping_count} pings in {duration_ms} ms");
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tercet::{ByteStream, Node, NodeKey};
 use tercet_check::NodeName;
@@ -117,4 +118,65 @@ fn payloads_do_not_starve_behind_streams() {
         }
     }
     assert!(durations.iter().all(|&(.., duration)| duration < MAX_CALL_DURATION), "{durations:?}");
+}
+
+#[tercet::interface]
+trait Cache {
+    async fn download(&self, length: usize) -> ByteStream;
+}
+
+/// Returns copies of its content if `is_copying`, and otherwise slices. Counts the calls that have run.
+struct CacheHost {
+    is_copying: bool,
+    call_count: Arc<Mutex<usize>>,
+}
+
+impl Cache for CacheHost {
+    async fn download(&self, length: usize) -> ByteStream {
+        *self.call_count.lock() += 1;
+        let content = slice_content(0, length);
+        if self.is_copying { content.to_vec().into() } else { content.into() }
+    }
+}
+
+/// Starts 100 downloads that need 2.4 s of the link. Returns how many handlers have run soon afterwards, and how long a short
+/// download through the same method then takes.
+async fn measure_late_download(is_copying: bool) -> (usize, Duration) {
+    let scale = Scale { worker_count: 100, duration: Duration::from_secs(1), rate_factor: 1 };
+    let mut plan = Plan::generate(Scenario::Stampede, 0, scale);
+    plan.nodes[0].link.bottleneck =
+        Some(Bottleneck { mbit_per_s: 100, max_wait: Duration::from_millis(20), foreign_delay: [Duration::ZERO; 2] });
+    plan.nodes[0].partition_count = 1;
+    let ((nodes, _), call_count) = (start_nodes(&plan, 102).await, Arc::<Mutex<usize>>::default());
+    let cache = CacheRef::new(&nodes[0], CacheHost { is_copying, call_count: call_count.clone() });
+    let uri = nodes[0].publish("cache", &cache).unwrap();
+    for cache in try_join_all(nodes[2..].iter().map(|node| node.connect::<CacheRef>(&uri))).await.unwrap() {
+        sleep(Duration::from_millis(3)).await;
+        tokio::spawn(async move { discard_stream(cache.download(PAYLOAD_BYTES).await.unwrap()).await });
+    }
+    sleep(Duration::from_millis(100)).await;
+    let (started_count, start) = (*call_count.lock(), Instant::now());
+    let cache: CacheRef = nodes[1].connect(&uri).await.unwrap();
+    discard_stream(cache.download(20 * KIB).await.unwrap()).await;
+    (started_count, start.elapsed())
+}
+
+#[test]
+fn short_download_passes_long_ones_of_the_same_method() {
+    let (started_count, duration) = run_simulation(measure_late_download(false));
+    assert!(started_count == 100 && duration < Duration::from_millis(200), "{started_count} calls, {duration:?}");
+}
+
+#[test]
+fn defer_the_calls_of_a_method_that_builds_its_streams_in_memory() {
+    let (started_count, _) = run_simulation(measure_late_download(true));
+    assert!(started_count < 80, "started_count={started_count}");
+}
+
+/// K60.
+#[test]
+#[should_panic(expected = "the short download took")]
+fn short_download_passes_long_ones_that_are_built_in_memory() {
+    let (_, duration) = run_simulation(measure_late_download(true));
+    assert!(duration < Duration::from_millis(200), "the short download took {duration:?}");
 }

@@ -345,9 +345,7 @@ fn attribute_the_wait_for_a_full_link_to_admission() {
     }
 }
 
-/// K81.
 #[test]
-#[should_panic(expected = "expected mostly admission")]
 fn attribute_the_wait_of_a_large_result_to_admission() {
     assert_last_transfer_waits_for_admission(false, false);
 }

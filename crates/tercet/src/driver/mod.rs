@@ -11,6 +11,7 @@
 
 mod bulk;
 mod connection;
+mod cpu_usage;
 mod datagram;
 mod dispatch;
 mod event;
@@ -51,6 +52,7 @@ use tokio::task::yield_now;
 pub(crate) use self::bulk::{Budget, Gates, QUANTUM_BYTES};
 use self::connection::Connection;
 pub(crate) use self::connection::ConnectionState;
+use self::cpu_usage::CpuUsage;
 use self::datagram::{MAX_TRANSMITS_PER_BATCH, ReadProgress, SendQueue, receive_batch};
 pub(crate) use self::dispatch::unblock_queue;
 use self::dispatch::{Dispatcher, Role};
@@ -117,6 +119,7 @@ struct Driver {
     starvation: StarvationDetector,
     maintenance: Maintenance,
     spin_budget: SpinBudget,
+    cpu_usage: CpuUsage,
 }
 
 impl Driver {
@@ -141,6 +144,7 @@ impl Driver {
             starvation: StarvationDetector::default(),
             maintenance: Maintenance::default(),
             spin_budget: SpinBudget::new(max_spin),
+            cpu_usage: CpuUsage::default(),
             shared,
         }
     }
@@ -272,7 +276,10 @@ impl Driver {
             shared.runtime.platform.trim_heap();
         }
         self.shared.gates.report_handshakes(self.has_jobs);
-        state.endpoint.report_cpu_backlog(self.shared.gates.count_waiters());
+        state.endpoint.report_cpu_backlog(self.shared.gates.count_waiters(), has_datagrams);
+        if let Some(is_saturated) = self.cpu_usage.poll_saturation(&shared.runtime, now) {
+            state.endpoint.report_cpu_usage(is_saturated);
+        }
         let spare_key_deadline = self.maintenance.compute_due_keys(&mut state.endpoint, now, is_busy);
         self.deadline = state.endpoint.poll_timeout().into_iter().chain(spare_key_deadline).min();
         let has_woken_partition = self.shared.mailbox.send_messages(&mut state.endpoint);

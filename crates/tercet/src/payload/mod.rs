@@ -72,12 +72,7 @@ impl Encoded {
     pub(crate) fn into_message(mut self, endpoint: &mut Endpoint) -> (OutgoingMessage, Option<Box<Attachments>>) {
         let mut message = OutgoingMessage { payload: self.payload, ..OutgoingMessage::default() };
         if let Some(attachments) = &mut self.attachments {
-            let create_stream = |source: &Source| {
-                let id = endpoint.create_stream(source.expected_length());
-                endpoint.stream(id).set_declared_length(source.declared_length());
-                id
-            };
-            attachments.stream_ids = attachments.sources.iter().map(create_stream).collect();
+            attachments.stream_ids = attachments.sources.iter().map(|source| source.create_stream(endpoint)).collect();
             message.streams = attachments.stream_ids.clone();
             message.references = attachments.references.iter().map(Reference::to_gift).collect();
         }

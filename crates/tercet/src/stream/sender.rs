@@ -114,6 +114,8 @@ impl Sender {
             if budget.is_exhausted() && capacity > 0 {
                 return Poll::Ready(Ok(ControlFlow::Continue(())));
             }
+            // A source changes its kind at its end.
+            let has_foreign_chunks = source.has_foreign_chunks();
             let Poll::Ready(chunk) = relay.observe_source(|| source.poll_chunk(context, capacity)) else {
                 relay.is_source_pending = true;
                 // Only a file's read keeps its buffer while it is pending.
@@ -125,7 +127,7 @@ impl Sender {
                 Ok(Some(chunk)) => {
                     budget.record_operation(chunk.len());
                     relay.has_new_chunk = true;
-                    *unsent = if source.has_foreign_chunks() { releaser.wrap_chunk(shared, chunk) } else { chunk };
+                    *unsent = if has_foreign_chunks { releaser.wrap_chunk(shared, chunk) } else { chunk };
                 }
                 end => {
                     let result = end.map(drop).map_err(|error| error.to_string());

@@ -6,6 +6,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use futures_core::Stream;
+use tercet_proto::{Endpoint, StreamId};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::sync::oneshot;
 use tokio::task::coop;
@@ -62,6 +63,16 @@ impl Source {
             Self::File(reader) => reader.expected_length,
             _ => self.declared_length(),
         }
+    }
+
+    /// Creates the stream that will carry its bytes.
+    pub(crate) fn create_stream(&self, endpoint: &mut Endpoint) -> StreamId {
+        let id = endpoint.create_stream(self.expected_length());
+        endpoint.stream(id).set_declared_length(self.declared_length());
+        if matches!(self.get_producer(), Self::Bytes(bytes) if bytes.is_unique()) {
+            endpoint.stream(id).mark_buffered();
+        }
+        id
     }
 
     /// Whether the end is known without another read.

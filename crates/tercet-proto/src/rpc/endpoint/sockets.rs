@@ -107,10 +107,15 @@ impl Endpoint {
     }
 
     /// Reports how many tasks wait for the CPU to move bulk data. Call it after [`Endpoint::poll_handshake`]: while many
-    /// such tasks or handshakes wait, the endpoint admits few transfers.
-    pub fn report_cpu_backlog(&mut self, bulk_task_count: usize) {
+    /// such tasks or handshakes wait, or the socket has a backlog, the endpoint admits few transfers.
+    pub fn report_cpu_backlog(&mut self, bulk_task_count: usize, has_socket_backlog: bool) {
         let backlog = bulk_task_count.max(self.0.transport.responder.queued_count());
-        self.0.transport.transfers.set_cpu_busy(backlog > MAX_CPU_BACKLOG);
+        self.0.transport.transfers.set_cpu_busy(backlog > MAX_CPU_BACKLOG || has_socket_backlog);
+    }
+
+    /// Reports whether the node's threads had no time left in the last 10 ms. If so, fewer transfers run at once.
+    pub fn report_cpu_usage(&mut self, is_saturated: bool) {
+        self.0.transport.transfers.record_cpu_usage(is_saturated);
     }
 
     /// Continues the handshake of a job. Jobs may finish in any order.

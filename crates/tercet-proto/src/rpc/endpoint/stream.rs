@@ -15,6 +15,12 @@ pub struct StreamHandle<'a> {
 }
 
 impl StreamHandle<'_> {
+    /// Reports that a new stream's source keeps all of its bytes in memory, for this stream alone. While the node's link is
+    /// full, it defers the calls of a method that returns such streams.
+    pub fn mark_buffered(&mut self) {
+        self.partition.tables.streams.mark_buffered(self.id);
+    }
+
     /// Returns how many bytes [`StreamHandle::write`] accepts now. Other streams of the session wait for that write, or
     /// for [`StreamHandle::reserve_capacity`].
     pub fn poll_capacity(&mut self) -> Poll<Result<usize, StreamError>> {

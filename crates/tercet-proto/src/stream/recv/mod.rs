@@ -182,11 +182,11 @@ impl Receivers {
             }
         }
         self.budget_deadline = self.grant_credit(context);
-        let Usage { promised, payloads, expected, .. } = self.usage();
+        let Usage { promised, payloads, .. } = self.usage();
         let needs_sweep = promised > 0 || self.bulk_window > 0;
         self.sweep_at = needs_sweep.then(|| self.sweep_at.unwrap_or(now + context.compute_credit_lifetime() / 4));
         context.account.set_promised_bytes(promised + self.payloads.count_promised_bytes().saturating_sub(payloads));
-        context.report_usage(Incoming, expected, Backlog::default());
+        context.report_usage(Incoming, self.usage(), Backlog::default());
     }
 
     /// Grants credit before any payload gets some, if it is the turn of the streams.
@@ -270,6 +270,7 @@ impl Metered for Receiver {
             results: 0,
             uncredited: self.received.saturating_sub(limit.max(self.consumed)) as usize,
             expected,
+            held: 0,
             promised: limit.saturating_sub(self.received + MIN_WINDOW_BYTES as u64) as usize,
         }
     }

@@ -38,9 +38,9 @@ fn suspend_the_timeouts_of_both_ends_while_a_transfer_is_queued() {
 
         let link = &mut select_end(&mut pair, direction).link;
         create_keys(100).into_iter().for_each(|key| link.transfers.remove_session(link.now, key));
-        // Most grants are due at once, and the initial rate spreads the last four over 1.1 ms.
-        let deadline = link.now + Duration::from_micros(1100);
-        for _ in 0..5 {
+        // The payload needs 6.4 ms at the initial rate.
+        let deadline = link.now + Duration::from_millis(7);
+        while pair.receiver.payload_lengths.is_empty() {
             let link = &mut select_end(&mut pair, direction).link;
             assert_eq!(wait_for_grant(&mut link.transfers, &mut link.now), link.key);
             assert!(link.now <= deadline, "now={:?} deadline={deadline:?}", link.now);
@@ -60,6 +60,9 @@ fn serve_grant(pair: &mut Pair, direction: Direction, other_remainder: u64) -> b
     let key = wait_for_grant(&mut link.transfers, &mut link.now);
     let (scheduler, is_own) = (&mut link.transfers[direction], key == link.key);
     if !is_own {
+        let allowance = scheduler.poll_allowance(link.now, key, Some(other_remainder));
+        scheduler.consume_allowance(link.now, key, allowance);
+        scheduler.record_transfer(link.now, key, allowance);
         scheduler.record_delivery(link.now, key, KIB);
         scheduler.report_usage(link.now, key, Usage::default());
         scheduler.poll_allowance(link.now, key, Some(other_remainder));

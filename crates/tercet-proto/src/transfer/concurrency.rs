@@ -1,0 +1,29 @@
+//! How many transfers of a partition run at once (`journal/decisions/streams/cpu-limit.md`).
+//!
+//! The link's rate does not limit a node whose CPU is the bottleneck. Each further transfer would then only add a connection,
+//! buffers and acknowledgements.
+
+/// These keep a core busy while some of them wait for a dial, a source or credit.
+const MIN_LIMIT: usize = 8;
+
+#[derive(smart_default::SmartDefault)]
+pub(super) struct ConcurrencyLimit {
+    pub running_count: usize,
+    #[default(usize::MAX)]
+    limit: usize,
+}
+
+impl ConcurrencyLimit {
+    pub fn is_reached(&self) -> bool {
+        self.running_count >= self.limit
+    }
+
+    /// Takes the result of one period of about 10 ms.
+    pub fn record_cpu_usage(&mut self, is_saturated: bool) {
+        let limit = match is_saturated {
+            true => self.limit.min(self.running_count) * 3 / 4,
+            false => self.limit.saturating_add(self.limit / 4 + 1),
+        };
+        self.limit = limit.max(MIN_LIMIT);
+    }
+}
