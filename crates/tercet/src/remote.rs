@@ -161,6 +161,8 @@ pub trait Remote: Clone + Send + Sync + 'static {
 
     /// Waits until the reference's queue has capacity for another call. Waiting tasks proceed in order.
     ///
+    /// It also waits while the host is overloaded by this node's detached calls. Without it, such calls are refused.
+    ///
     /// ```
     #[doc = include_str!("../tests/doctest-prelude.txt")]
     /// for _ in 0..1000 {

@@ -78,7 +78,8 @@ define_error! {
             /// The time for which calls were waiting at the host.
             delay: Duration,
         },
-        /// This node did not send the call, because the host has just refused others as [`Overloaded`](Self::Overloaded).
+        /// This node did not send the call, because the host has just refused others as [`Overloaded`](Self::Overloaded),
+        /// or has more of its detached calls than it can serve.
         #[error("the host is overloaded, so the call was not sent: calls wait {delay:?} for its CPU")]
         10 => Throttled {
             /// The time for which calls were waiting at the host.

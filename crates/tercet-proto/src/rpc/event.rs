@@ -123,6 +123,9 @@ pub struct Request {
     pub later_call_count: usize,
     /// Whether the driver may answer with [`RequestError::Overloaded`].
     pub is_refusable: bool,
+    /// Whether the call is another node's detached one. In place of refusing it, the driver can
+    /// [`report_overload`](crate::RequestHandle::report_overload).
+    pub is_detached: bool,
 }
 
 /// Why a request has no result.

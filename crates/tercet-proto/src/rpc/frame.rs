@@ -149,6 +149,8 @@ define_wire_enum! {
         28 => SilentHost { placeholder: PlaceholderNumber, host: NodeId },
         /// To a peer that has dialled the sender: this handshake of the sender cannot reach it, and needs a connection.
         29 => DialBack(handshake: SessionId),
+        /// A detached call has waited this long for the CPU, and would have been refused if it were awaited.
+        96 => Overloaded(delay: Duration),
     }
 }
 

@@ -17,6 +17,8 @@ const INTERVAL: Duration = Duration::from_millis(250);
 const OVERLOAD_INTERVAL_COUNT: u32 = 8;
 /// An overload starts only once a call has waited this long, or for half of its timeout.
 const ONSET_DELAY: Duration = Duration::from_secs(2);
+/// Detached calls leave a queue at no deadline, so their callers are also slowed once a growing one needs this long.
+const MAX_BACKLOG: Duration = Duration::from_secs(10);
 /// The longest that a call waits during an overload, which bounds the time to recover from it.
 const TARGET_DELAY: Duration = Duration::from_millis(400);
 /// While the socket lags, one of this many calls of a session is refused.
@@ -32,6 +34,10 @@ pub(super) struct OverloadDetector {
     /// The queue's length at the start of the interval.
     initial_call_count: usize,
     refused_call_count: usize,
+    /// The calls of the interval that were admitted or refused.
+    judged_call_count: usize,
+    /// The queue has grown for three intervals, and exceeds `MAX_BACKLOG` at the rate of the last.
+    has_long_backlog: bool,
     /// The consecutive intervals in which the partition was never idle and more calls arrived than started.
     excess_interval_count: u32,
     /// True until the partition is idle, or an interval passes without a refusal or an excess.
@@ -46,7 +52,7 @@ impl OverloadDetector {
     /// Records that no call is ready to start.
     #[inline]
     pub fn record_idle(&mut self) {
-        (self.excess_interval_count, self.is_overloaded) = (0, false);
+        (self.excess_interval_count, self.is_overloaded, self.has_long_backlog) = (0, false, false);
         self.shares.clear();
     }
 
@@ -54,6 +60,14 @@ impl OverloadDetector {
     pub fn refuses_request(&mut self, request: &Request, endpoint: &mut Endpoint, now: Time) -> bool {
         let (delay, later_count) = (now - request.arrived_at, request.later_call_count);
         let exceeds_share = delay > TARGET_DELAY && self.shares.record_call(request.caller, later_count);
+        if request.is_detached && later_count > 0 {
+            // Its deadline does not apply, and only its caller can shed load.
+            let is_admitted = self.admit_call((delay, Duration::MAX), endpoint.queued_call_count(), now);
+            if exceeds_share && (!is_admitted || self.has_long_backlog) {
+                endpoint.request(request.id).report_overload(delay);
+            }
+            return false;
+        }
         if !(request.is_refusable && later_count > 0 && request.message.streams.is_empty()) {
             return false;
         }
@@ -79,9 +93,12 @@ impl OverloadDetector {
             let has_excess = queued_call_count + self.refused_call_count > self.initial_call_count;
             self.excess_interval_count = if has_excess { self.excess_interval_count.saturating_add(1) } else { 0 };
             self.is_overloaded &= has_excess || self.refused_call_count > 0;
-            (self.interval_end, self.initial_call_count, self.refused_call_count) =
-                (now + INTERVAL, queued_call_count, 0);
+            let max_call_count = self.judged_call_count * MAX_BACKLOG.div_duration_f64(INTERVAL) as usize;
+            self.has_long_backlog = self.excess_interval_count >= 3 && queued_call_count > max_call_count;
+            (self.interval_end, self.initial_call_count) = (now + INTERVAL, queued_call_count);
+            (self.refused_call_count, self.judged_call_count) = (0, 0);
         }
+        self.judged_call_count += 1;
         let is_too_late = is_too_late(delay, slack);
         self.is_overloaded |= match self.excess_interval_count {
             0 | 1 => false,

@@ -84,3 +84,25 @@ fn overloaded_host_does_not_refuse_a_light_client() {
         try_join_all((0..4).map(|_| light_shard.block_thread(CALL_DURATION))).await.unwrap();
     });
 }
+
+#[test]
+fn overloaded_host_slows_a_caller_of_detached_calls_and_runs_all_that_were_accepted() {
+    const CALL_DURATION: Duration = Duration::from_millis(10);
+    run_alone(async {
+        let machine = Machine::start();
+        let host = machine.start_peer().await;
+        let (shard, mut accepted_count) = (host.add_client().await, 0);
+        let error = loop {
+            match shard.block_thread(CALL_DURATION).detach() {
+                Ok(()) => accepted_count += 1,
+                Err(error) => break error,
+            }
+            assert!(accepted_count < 3000, "the caller is not slowed");
+            sleep(CALL_DURATION / 4).await;
+        };
+        assert!(matches!(error, CallError::NotExecuted(RejectReason::Throttled { .. })), "{error}");
+        shard.writable().await;
+        shard.with_timeout(Duration::MAX).block_thread(Duration::ZERO).await.unwrap();
+        assert_eq!(host.node.statistics().counters.calls_handled, accepted_count + 1);
+    });
+}

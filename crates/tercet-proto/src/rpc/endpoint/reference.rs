@@ -44,7 +44,8 @@ impl<'a> ReferenceHandle<'a> {
         Ok(ids)
     }
 
-    /// Ready once a call of up to half of `max_buffered_bytes_per_peer` is within that limit, and the node has memory.
+    /// Ready once a call of up to half of `max_buffered_bytes_per_peer` is within that limit, the node has memory, and the
+    /// host is not overloaded by this node's detached calls.
     /// It is also ready for a silent host whose gift waits for a handler of this node.
     pub fn poll_capacity(&mut self) -> Poll<()> {
         let peer = self.partition.tables.references[self.id].peer;
@@ -166,6 +167,9 @@ impl<'a> ReferenceHandle<'a> {
         Limit::Attachments.check(message.references.len() + prerequisites.len(), MAX_ATTACHMENTS)?;
         check_message(message, &tables.config)?;
         let charge = compute_charge(byte_count, message.references.len(), message.streams.len());
+        if let Some(delay) = tables.budgets.find_overload(tables.now, reference).filter(|_| !reference.polls_capacity) {
+            return Err(RejectReason::Throttled { delay });
+        }
         tables.budgets.check_call(&tables.config, reference, charge)?;
         self.check_memory(reference.peer, charge)?;
         Ok(charge)

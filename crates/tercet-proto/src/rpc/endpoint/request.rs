@@ -3,6 +3,7 @@
 use std::task::Poll;
 use std::time::Duration;
 
+use crate::rpc::frame::ImportFrame;
 use crate::rpc::ids::Position;
 use crate::rpc::message::check_message;
 use crate::rpc::partition::{Partition, giving};
@@ -42,6 +43,11 @@ impl RequestHandle<'_> {
             Some(call.terms.allows_skip() || last_made_at? >= call.made_at + interval)
         };
         self.update_export(check_call).flatten().unwrap_or(false)
+    }
+
+    /// Tells the caller that its detached call has waited for the CPU for `delay`, so that it makes fewer. The call still runs.
+    pub fn report_overload(&mut self, delay: Duration) {
+        self.partition.update_context(self.id.session, |context| context.send(&ImportFrame::Overloaded(delay)));
     }
 
     /// Ready if the handler may be polled, and so may allocate its result. Otherwise [`Event::RequestResumed`] follows.

@@ -1,15 +1,17 @@
 //! The bytes of the calls that wait for each peer, so that a stalled peer cannot use up the caller's memory.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use slotmap::SecondaryMap;
 
 use super::Reference;
+use super::overload_window::OverloadWindow;
 use crate::config::KIB;
 use crate::io::SessionKey;
 use crate::lazy_box::LazyBox;
 use crate::rpc::partition::Tables;
-use crate::{Config, Event, Limit, LimitError, ReferenceId};
+use crate::{Config, Event, Limit, LimitError, ReferenceId, Time};
 
 /// A reference must leave this part of its own usage free for the peer's other references.
 const HEADROOM_DIVISOR: usize = 8;
@@ -30,6 +32,7 @@ pub(super) enum CapacityWait {
 struct Budget {
     usage: Usage,
     waiters: LazyBox<VecDeque<ReferenceId>>,
+    overload_window: Option<Box<OverloadWindow>>,
 }
 
 /// The charges of calls without an answer.
@@ -54,6 +57,32 @@ impl CallBudgets {
         if let Some(budget) = self.0.get_mut(peer) {
             change(&mut budget.usage);
         }
+    }
+
+    /// Removes a call that has ended.
+    #[inline]
+    pub(super) fn release(&mut self, now: Time, peer: SessionKey, usage: Usage) {
+        let Some(budget) = self.0.get_mut(peer) else { return };
+        budget
+            .overload_window
+            .take_if(|window| !window.record_answer(now, usage.total_bytes, budget.usage.total_bytes));
+        budget.usage -= usage;
+    }
+
+    /// Handles the report of `peer` that a detached call has waited for its CPU for `delay`.
+    pub fn record_overload(&mut self, now: Time, peer: SessionKey, delay: Duration) {
+        if let Some(budget) = self.0.get_mut(peer) {
+            budget.overload_window.get_or_insert_default().record_report(now, delay, budget.usage.total_bytes);
+        }
+    }
+
+    /// Returns the host's delay, if its overload leaves no room for a call on `reference`. An idle reference has room, so
+    /// that a flood on another does not starve it.
+    #[inline]
+    pub fn find_overload(&self, now: Time, reference: &Reference) -> Option<Duration> {
+        let budget = self.0.get(reference.peer)?;
+        let window = budget.overload_window.as_deref()?;
+        (window.is_full(now, budget.usage.total_bytes) && !reference.calls.is_empty()).then_some(window.host_delay)
     }
 
     /// One reference can use the whole limit, so the others have some room beyond it, and idle ones more.
@@ -93,7 +122,9 @@ impl Tables {
     pub fn poll_capacity(&mut self, id: ReferenceId, has_memory: bool) -> bool {
         let reference = &mut self.references[id];
         let has_capacity = (has_memory || self.budgets.usage(reference.peer).total_bytes == 0)
-            && self.budgets.has_capacity(&self.config, reference);
+            && self.budgets.has_capacity(&self.config, reference)
+            && self.budgets.find_overload(self.now, reference).is_none();
+        reference.polls_capacity = true;
         if !has_capacity && reference.capacity_wait != Some(CapacityWait::Peer) {
             let waits_for_peer = has_own_capacity(&self.config, reference);
             reference.capacity_wait = Some(if waits_for_peer { CapacityWait::Peer } else { CapacityWait::Reference });

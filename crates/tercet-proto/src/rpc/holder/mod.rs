@@ -11,6 +11,7 @@ mod capability;
 mod credit;
 mod gift;
 mod handoff;
+mod overload_window;
 mod prerequisite;
 mod reference;
 mod revokers;

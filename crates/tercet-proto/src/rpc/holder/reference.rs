@@ -50,6 +50,8 @@ pub(in crate::rpc) struct Reference {
     pub clock: HandoffClock,
     /// The driver awaits [`Event::HandoffEnded`](crate::Event::HandoffEnded).
     pub is_timed: bool,
+    /// The application waits for capacity before its calls, so an overload window refuses none.
+    pub polls_capacity: bool,
     pub(super) capacity_wait: Option<CapacityWait>,
     pub(super) timer: Timer,
 }

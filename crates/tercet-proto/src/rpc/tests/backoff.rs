@@ -96,3 +96,53 @@ fn serve_a_light_caller_before_one_that_backs_off() {
         assert_eq!(callers, expected_callers, "delay_s={delay_s}");
     }
 }
+
+/// Detaches 1,000 calls, of which the host reports the first as having waited for 4 s. Returns their reference.
+fn overload_host_with_detached_calls(network: &mut Network) -> ReferenceId {
+    let reference = network.obtain_reference(CALLER, HOST);
+    (0..1000).for_each(|_| detach_call(network, reference).unwrap());
+    network.run_for(Duration::from_millis(100));
+    let request = &network.requests[HOST][0];
+    assert!(request.is_detached && !request.is_refusable);
+    network.endpoints[HOST].request(request.id).report_overload(Duration::from_secs(4));
+    network.run_for(Duration::ZERO);
+    reference
+}
+
+fn detach_call(network: &mut Network, reference: ReferenceId) -> Result<(), RejectReason> {
+    let (id, _) = network.endpoints[CALLER].reference(reference).start_call(OutgoingCall::default())?;
+    network.endpoints[CALLER].call(id).detach();
+    Ok(())
+}
+
+#[test]
+fn refuse_detached_calls_until_the_backlog_of_an_overloaded_host_is_short() {
+    let mut network = Network::new(&Config::default());
+    let idle_reference = network.obtain_reference(CALLER, HOST);
+    let reference = overload_host_with_detached_calls(&mut network);
+    assert_eq!(detach_call(&mut network, reference), Err(RejectReason::Throttled { delay: Duration::from_secs(4) }));
+    assert_eq!(detach_call(&mut network, idle_reference), Ok(()));
+    let mut served_count = 0;
+    while detach_call(&mut network, reference).is_err() {
+        served_count += serve_requests(&mut network, 1);
+    }
+    assert!((700..=900).contains(&served_count), "served_count={served_count}");
+    assert_eq!(served_count + serve_requests(&mut network, 4000), 1002);
+    assert!((0..2000).all(|_| detach_call(&mut network, reference).is_ok()), "the window has outlasted the overload");
+}
+
+#[test]
+fn delay_but_never_refuse_the_detached_calls_of_a_program_that_waits_for_capacity() {
+    let mut network = Network::new(&Config::default());
+    let reference = overload_host_with_detached_calls(&mut network);
+    assert!(network.endpoints[CALLER].reference(reference).poll_capacity().is_pending());
+    assert_eq!(detach_call(&mut network, reference), Ok(()));
+    serve_requests(&mut network, 600);
+    network.events[CALLER].clear();
+    assert!(network.endpoints[CALLER].reference(reference).poll_capacity().is_pending());
+    serve_requests(&mut network, 350);
+    assert!(
+        network.events[CALLER].iter().any(|event| matches!(event, Event::ReferenceChanged(id) if *id == reference))
+    );
+    assert!(network.endpoints[CALLER].reference(reference).poll_capacity().is_ready());
+}

@@ -69,7 +69,7 @@ impl Tables {
         self.calls.set_drain_delay(id, false);
         let call = &mut self.calls.entries[id];
         self.references[call.reference].calls.remove(&mut self.calls.spare_lists, call);
-        self.budgets.update(call.peer, |usage| *usage -= call.usage());
+        self.budgets.release(self.now, call.peer, call.usage());
         self.outbox.schedule_session(call.peer);
         self.outbox.schedule_reference(call.reference);
         let credit = call.credit();

@@ -189,6 +189,7 @@ impl Export {
             arrived_at: arrived_at.max(self.blocked_until),
             later_call_count: 0,
             is_refusable: is_droppable && !context.is_loopback() && !self.serves_during_drain(),
+            is_detached: terms.is_detached() && !context.is_loopback(),
         });
     }
 
