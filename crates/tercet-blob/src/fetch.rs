@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use scopeguard::ScopeGuard;
 use tercet::{ByteStream, Reconnecting, ReferenceError, SessionError, Uri};
 use tokio::io::AsyncReadExt;
@@ -41,6 +42,7 @@ pub struct Fetch {
     reconnect_timeout: Duration,
     /// The latest report of progress.
     verified_bytes: Option<u64>,
+    is_replaced: Arc<Mutex<bool>>,
     #[debug(skip)]
     progress_callback: Box<dyn FnMut(Progress) + Send>,
 }
@@ -61,7 +63,7 @@ pub(crate) enum Origin {
     Uri(Uri),
 }
 
-/// The result of `open`.
+/// The result of `open_blob`.
 enum Body {
     /// The verified content of a small blob.
     Inline(Bytes),
@@ -78,6 +80,7 @@ impl Fetch {
             max_length: None,
             reconnect_timeout,
             verified_bytes: None,
+            is_replaced: Arc::default(),
             progress_callback,
         }
     }
@@ -102,6 +105,12 @@ impl Fetch {
         Self { progress_callback: Box::new(callback), ..self }
     }
 
+    /// Makes [`save`](Self::save) replace its file under the lock of `is_replaced`, which it then sets. For the Python package.
+    #[doc(hidden)]
+    pub fn with_replacement_flag(self, is_replaced: Arc<Mutex<bool>>) -> Self {
+        Self { is_replaced, ..self }
+    }
+
     /// Stores the blob as the file `path`, which appears or is replaced only once it is whole, verified and synchronized to disk.
     ///
     /// An interrupted fetch leaves partial files in a hidden directory beside `path`, from which the next fetch of the same
@@ -111,7 +120,10 @@ impl Fetch {
         let path = path.as_ref();
         let (description, host) = match self.open(MAX_BLOB_BYTES).await? {
             (description, Body::Inline(bytes)) => {
-                return Ok(ByteStream::from(bytes).save(path).await.map(|_| description)?);
+                return Ok(ByteStream::from(bytes)
+                    .save_with_sync(path, true, self.is_replaced)
+                    .await
+                    .map(|_| description)?);
             }
             (description, Body::Pieces(blob, source)) => (description, (blob, source)),
         };
@@ -145,7 +157,7 @@ impl Fetch {
             Origin::Reference(blob) => blob.clone(),
             Origin::Uri(uri) => self.blobs.node().connect(uri).await?,
         };
-        let OpenedBlob { description, content, source } = blob.open().cancel_on_drop().await?;
+        let OpenedBlob { description, content, source } = blob.open_blob().cancel_on_drop().await?;
         let Description { hash, length } = description;
         let max_length = self.max_length.unwrap_or(default_max_length).min(MAX_BLOB_BYTES);
         if length > max_length {
@@ -157,7 +169,7 @@ impl Fetch {
         match (content, source, length <= MAX_INLINE_BYTES) {
             (Some(stream), _, true) => Ok((description, Body::Inline(self.read_inline(stream, description).await?))),
             (_, Some(source), false) => Ok((description, Body::Pieces(blob, source))),
-            _ => Err(BlobError::InvalidData(format!("`open` returned the wrong form for a length of {length}"))),
+            _ => Err(BlobError::InvalidData(format!("`open_blob` returned the wrong form for a length of {length}"))),
         }
     }
 
@@ -212,7 +224,7 @@ impl Fetch {
         })
         .await?;
         let member = self.download(&content, host, || file.has_waiter()).await?;
-        file.clone().commit(&content).await?;
+        file.clone().commit(&content, self.is_replaced.clone()).await?;
         self.blobs.serve_in_background(member);
         Ok(())
     }
@@ -283,7 +295,7 @@ async fn reopen_blob(blobs: &Blobs, uri: &Uri, expected: Description) -> Result<
     loop {
         tokio::time::sleep(RECONNECT_DELAY).await;
         let blob = connection.next_reference().await.ok_or(ReferenceError::Session(SessionError::LocalShutdown))?;
-        match blob.open().cancel_on_drop().await {
+        match blob.open_blob().cancel_on_drop().await {
             Ok(OpenedBlob { description, source: Some(source), .. }) if description == expected => {
                 return Ok((blob, source));
             }

@@ -29,6 +29,7 @@ pub(crate) struct HostedBlob {
 
 impl HostedBlob {
     pub fn new(content: Content, traffic: Arc<Traffic>, config: &BlobConfig) -> Self {
+        traffic.statistics.lock().hosted_blob_count += 1;
         let content = Arc::new(content);
         let sender = Sender::new(content.clone(), traffic.clone(), None, config.misbehavior);
         let uploader = Uploader::new(sender, content.layout(), true);
@@ -44,12 +45,18 @@ impl HostedBlob {
     }
 }
 
+impl Drop for HostedBlob {
+    fn drop(&mut self) {
+        self.traffic.statistics.lock().hosted_blob_count -= 1;
+    }
+}
+
 impl Blob for HostedBlob {
     async fn get_description(&self) -> Description {
         self.content.description()
     }
 
-    async fn open(&self, context: Context) -> OpenedBlob {
+    async fn open_blob(&self, context: Context) -> OpenedBlob {
         let description = self.content.description();
         if description.length > MAX_INLINE_BYTES {
             return OpenedBlob { description, content: None, source: Some(self.create_source(&context)) };

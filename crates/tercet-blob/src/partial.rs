@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tercet::__private::StagedFile;
 use tokio_util::sync::CancellationToken;
 
@@ -93,11 +94,11 @@ impl PartialFile {
     }
 
     /// Replaces the destination with the data file of `content`, which is complete.
-    pub async fn commit(self: Arc<Self>, content: &Arc<Content>) -> io::Result<()> {
+    pub async fn commit(self: Arc<Self>, content: &Arc<Content>, is_replaced: Arc<Mutex<bool>>) -> io::Result<()> {
         let staged_file = content.seal().await?.ok_or(ErrorKind::InvalidInput)?;
         let file = self.clone();
         run_blocking(move || file.data.record_modification_time()).await?;
-        staged_file.commit(self.paths.data.clone(), self.paths.destination.clone()).await?;
+        staged_file.commit(self.paths.data.clone(), self.paths.destination.clone(), is_replaced).await?;
         _ = tokio::task::spawn_blocking(move || self.remove()).await;
         Ok(())
     }

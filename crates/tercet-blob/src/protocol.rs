@@ -11,7 +11,7 @@ use tercet::{ByteStream, Context, NodeId};
 
 use crate::{Description, Location};
 
-/// A blob of at most this length is sent in the result of [`Blob::open`].
+/// A blob of at most this length is sent in the result of [`Blob::open_blob`].
 pub const MAX_INLINE_BYTES: u64 = 256 << 10;
 /// The most peers of one recipient, and the longest list in any message.
 pub const MAX_PEERS: usize = 40;
@@ -24,7 +24,7 @@ pub trait Blob {
     /// Returns the hash and the length.
     async fn get_description(&self) -> Description;
     /// Starts a fetch.
-    async fn open(&self, context: Context) -> OpenedBlob;
+    async fn open_blob(&self, context: Context) -> OpenedBlob;
     /// Introduces the caller to other recipients, and `source`, which the caller must host, to later ones.
     async fn join(&self, context: Context, location: Location, source: Option<SourceRef>) -> Result<Joined, String>;
 }
@@ -50,7 +50,7 @@ pub trait Source {
     async fn end_offer(&self, context: Context, offer: EndedOffer);
 }
 
-/// The result of [`Blob::open`].
+/// The result of [`Blob::open_blob`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct OpenedBlob {
     /// The hash and the length.

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::Serialize;
 use tokio::time::Instant;
 
 use crate::Location;
 
 /// A node's counters, over all of its blobs. Bytes are those of the content, without proofs and headers.
 #[non_exhaustive]
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct BlobStatistics {
     /// Bytes that were read in order to be sent, from hosted and from fetched blobs.
     pub sent_bytes: u64,
@@ -22,6 +23,8 @@ pub struct BlobStatistics {
     pub received_bytes_by_shared_depth: [u64; Location::MAX_DEPTH + 1],
     /// Sources that sent corrupt data, and are no longer used for that blob.
     pub corrupt_source_count: u64,
+    /// The hosted blobs to which a reference still exists, on any node.
+    pub hosted_blob_count: u64,
 }
 
 #[derive(Default)]

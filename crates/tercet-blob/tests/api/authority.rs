@@ -33,7 +33,7 @@ async fn revocation_ends_access_to_the_host_at_once_and_to_peers_within_one_life
     let ((_host, blob, _seed), holder) = (start_seeded_blob(config).await?, start_node().await?);
     let (revocable, revoker) = blob.revocable();
     let gift = give_blob(&revocable, &holder).await?;
-    let host_source = gift.open().await?.source.context("no source")?;
+    let host_source = gift.open_blob().await?.source.context("no source")?;
     let Joined { membership, introductions, .. } = join_blob(&gift, None).await?;
     let peer = introductions.first().context("no peer")?;
     read_first_piece(&peer.source).await?;
@@ -72,7 +72,7 @@ async fn introduced_source_cannot_be_passed_on_or_registered_by_another_node() -
     }
     assert!(join_blob(&gift, Some(source)).await.is_err());
     let error =
-        join_blob(&gift, gift.open().await?.source).await.err().context("the host's own source was accepted")?;
+        join_blob(&gift, gift.open_blob().await?.source).await.err().context("the host's own source was accepted")?;
     assert_eq!(error.to_string(), "`source` is not hosted by the caller");
     Ok(())
 }
@@ -100,7 +100,9 @@ async fn host_forgets_a_recipient_that_stops_serving() -> Result<()> {
 async fn recipient_stops_serving_when_the_host_drops_the_blob() -> Result<()> {
     let (host, blob, seed) = start_seeded_blob(BlobConfig::default()).await?;
     assert_eq!(seed.node().statistics().object_count, 1);
+    assert_eq!(host.statistics().hosted_blob_count, 1);
     drop(blob);
+    wait_until(|| host.statistics().hosted_blob_count == 0).await?;
     let count_objects = || host.node().statistics().object_count + seed.node().statistics().object_count;
     tokio::time::timeout(seed.config().serve_timeout / 2, wait_until(|| count_objects() == 0)).await?
 }
@@ -112,7 +114,7 @@ async fn long_lists_of_peers_and_pieces_are_refused() -> Result<()> {
     let membership = join_blob(&gift, None).await?.membership;
     assert!(membership.introduce(vec![1; MAX_PEERS + 1], 0).await?.is_err());
     assert!(membership.introduce(vec![1], usize::MAX).await?.is_err());
-    let source = gift.open().await?.source.context("no source")?;
+    let source = gift.open_blob().await?.source.context("no source")?;
     assert!(source.read(vec![0xff; MIB].into(), None).await?.is_err());
     Ok(())
 }

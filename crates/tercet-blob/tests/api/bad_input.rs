@@ -24,8 +24,8 @@ impl Blob for FalseLength {
         Description { length: self.length, ..self.blob.get_description().await.unwrap() }
     }
 
-    async fn open(&self, _: Context) -> OpenedBlob {
-        let OpenedBlob { content, source, .. } = self.blob.open().await.unwrap();
+    async fn open_blob(&self, _: Context) -> OpenedBlob {
+        let OpenedBlob { content, source, .. } = self.blob.open_blob().await.unwrap();
         let content = content.map(tercet::ByteStream::from_stream);
         OpenedBlob { description: self.get_description().await, content, source }
     }

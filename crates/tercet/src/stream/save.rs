@@ -70,7 +70,13 @@ impl StagedFile {
     }
 
     /// Moves the file from `staging_path` to the resolved `destination`. If that fails or is dropped, the file stays.
-    pub async fn commit(self, staging_path: PathBuf, destination: PathBuf) -> io::Result<()> {
+    /// See [`ByteStream::save_with_sync`] for `is_replaced`.
+    pub async fn commit(
+        self,
+        staging_path: PathBuf,
+        destination: PathBuf,
+        is_replaced: Arc<Mutex<bool>>,
+    ) -> io::Result<()> {
         let Self { file, writeback } = self;
         writeback.finish(None).await?;
         let commit = move |cancellation: &_| {
@@ -79,7 +85,7 @@ impl StagedFile {
             staging_path.disable_cleanup(true);
             let replacement =
                 Replacement { path: destination, directory, temporary_path: Arc::new(Some(staging_path).into()) };
-            replacement.commit(&file, File::sync_all, &Mutex::default(), cancellation)
+            replacement.commit(&file, File::sync_all, &is_replaced, cancellation)
         };
         run_disk_job(None, commit).await
     }
