@@ -1,7 +1,7 @@
 # Streams from and to files
 
 **Conclusion.** Early writeback hides the final `fsync`, and an immutable file saves the second read, so both cases now approach the rate of a stream from memory to memory.
-That rate was about 60% of plain AES-GCM on TCP, and it is what keeps both from their targets.
+That rate was 57 to 89% of plain AES-GCM on TCP. In the last series a save reached 1.4x the control in the median, and an immutable file 79%; earlier series were worse.
 
 One stream between two nodes with four threads each, over a veth pair, on ext4. The control is TCP with AES-GCM records; its save ends with one `fsync`.
 Three alternating runs, in GB/s. **The machine and its disk were shared with compilers**, at a load average of 40 to 80 on other cores.
@@ -15,6 +15,18 @@ Three alternating runs, in GB/s. **The machine and its disk were shared with com
 | 2 GB from memory to memory, two runs | | 1.19, 1.47 | 1.87, 2.35 | |
 | Downloads of a new file of 100 KB from one core | 0.55, 0.64, 0.63 | 0.70, 0.73, 0.66 | | |
 | The same, declared immutable | | 0.79, 0.74, 0.78 | | |
+
+The last series, with every change:
+
+| Case | 0.3.0 | Now | Control |
+|---|---|---|---|
+| Save 2 GB | 0.68, 0.83, 0.90 | 1.02, 1.61, 1.42 | 1.01, 1.00, 0.92 |
+| Upload a new file of 2 GB | 0.87, 0.93, 1.03 | 0.91, 1.03, 1.27 | 1.75, 1.63, 2.35 |
+| The same, declared immutable | | 1.38, 1.49, 1.22 | |
+| From memory to memory, two runs | | 1.50, 1.95 | 2.63, 2.20 |
+
+`tercet call` uploads 500 MiB to an unoptimized Python host in 0.95 to 1.06 s, and in 0.80 to 1.09 s if the file is immutable; 0.3.0 takes 1.05 to 1.22 s.
+The command's CPU times are 0.60, 0.48 and 0.63 s in the median. For 10 KiB, all three take about 17 ms. An optimized Python package was not timed.
 
 ## What each change gains
 
