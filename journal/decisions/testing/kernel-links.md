@@ -1,7 +1,7 @@
 # Links for gigabytes
 
 **Conclusion.** The kernel queues the grid's links, with one `tbf` on an `ifb` device for each direction, and a forwarder only
-adds delays. `gigabytes` then takes 2.3 cores on plain sockets; with delays, 2.4 GB/s needs about 10 cores that nothing else uses.
+adds delays. `gigabytes` then takes 2.3 cores on plain sockets; with delays, only one of six runs kept up with 2.4 GB/s, on shared cores.
 
 The [earlier forwarder](bottleneck-links.md) passed every packet of 1,500 bytes through one queueing thread. `gigabytes` needs
 a million of those a second, each through two links. All figures are single runs of 10 s, on a machine that compilers shared.
@@ -34,10 +34,11 @@ The delay comes after the queues. Before them, a late forwarder would release a 
 | `distant`, plain sockets | 10 | Last transfer at 18.1 s, twice, where the link needs 16.7 s; 6.5% and 6.7% dropped; 0.1% late |
 | `distant`, Tercet | 10 | 22.5 s; 2.1% dropped; 0.1% late |
 | 250 nodes with delays, 2.4 GB/s offered, plain sockets | 18 | 1% late; 141 core-seconds for 28 GB |
-| The same | 18, 10 | Void: 21% and 17% late; about 250 core-seconds. In the first, other processes had half of the cores. |
+| The same, after the baselines' transfers began to take turns | 18, of which other processes had half | Three void runs: 12%, 21% and 26% late, at 2.0, 1.3 and 1.2 GB/s |
+| The same | 10 | Two void runs: 17% and 26% late |
 | 0.3 GB/s with delays | 2 | 3% late; the forwarder has 42% of 3.9 core-seconds a GB |
 
-The forwarder's profile is flat: no symbol has over 4%, and its copies have 8% of the run. A write runs the receiver's stack, and
+The forwarder's profile is flat: no symbol has over 5%, and its copies have 8% of the run at 0.3 GB/s. A write runs the receiver's stack, and
 sends its acknowledgement through two more stages. Once it is late, the cost of a byte nearly doubles. The guess, not tested,
 is that BBR then sends smaller buffers. Batched reads and writes would be the next thing to try.
 
