@@ -92,6 +92,7 @@ async def test_slow_reader_keeps_both_streams_behind_a_pipe(host: tercet.Node, c
     data = await relay.join_jobs(upstream=client.host(JobList())).timeout(TIMEOUT_SECONDS)
     for index in range(20_000):
         await anext(data)
-        if index < 50:
-            await asyncio.sleep(TIMEOUT_SECONDS / 25)
+        # These reads free too few bytes to renew the relay's credit, which would let it read both streams.
+        if index < 8:
+            await asyncio.sleep(TIMEOUT_SECONDS / 3)
     data.close()
