@@ -27,6 +27,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [python-threads](decisions/applications/python-threads.md) | The package's runtime has one thread. |
 | [real-build](decisions/applications/real-build.md) | Bazel drives the main job, as a check on generated load. |
 | [slow-peers](decisions/applications/slow-peers.md) | Sessions keep moving averages, and a fleet view takes the median of the observers. |
+| [timings](decisions/applications/timings.md) | Each node always divides its operations into phases that add up to their total, from its own clock and the durations that its peer reports. That costs a lone call 1.3% of its instructions, and a pipelined one 4.4%. |
 
 ### handoffs
 
@@ -34,6 +35,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [call-heuristics](decisions/handoffs/call-heuristics.md) | Three of thirteen heuristics of calls and gifts earned nothing. |
 | [call-options](decisions/handoffs/call-options.md) | A call is queued before its options are set, which the protocol must tolerate. |
+| [call-terms](decisions/handoffs/call-terms.md) | `CallTerms` holds the state of a call at both ends, and one test enumerates its 189 states. It removes seven booleans and every use of the flags outside the frame, but the source has grown by 218 lines. |
 | [closed-ports](decisions/handoffs/closed-ports.md) | A closed port makes a peer suspect and ends waiting calls, but no confirmed reference. |
 | [definite-handoffs](decisions/handoffs/definite-handoffs.md) | A start window makes a handoff's error definite without a round trip. |
 | [deposit-free-certificates](decisions/handoffs/deposit-free-certificates.md) | A gift is a MAC under the giver's session key, and costs the host nothing until it is redeemed. |
@@ -44,6 +46,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [lying-givers](decisions/handoffs/lying-givers.md) | Only a callee's proof lets a recipient send a call again. |
 | [ordering](decisions/handoffs/ordering.md) | A fence in the certificate and a queue for each gift replace embargoes. |
 | [replayed-first-messages](decisions/handoffs/replayed-first-messages.md) | A session replaces another, or a ticket, only once its initiator has answered. |
+| [silent-giver-rule](decisions/handoffs/silent-giver-rule.md) | While a gift waits for a handler of a silent giver, every wait for that giver's session ends. That closes K13, and replaces the tracking of callbacks. |
 | [skip-decisions](decisions/handoffs/skip-decisions.md) | A refusal stops its queue until the holder decides. This replaced the hold and the provisional mark. |
 | [waivers](decisions/handoffs/waivers.md) | The holder tells the host which calls later gifts do not require, so a fence is a position and one bit. |
 | [wormhole](decisions/handoffs/wormhole.md) | A certificate carries up to 1,024 bytes of the giver's earlier calls. |
@@ -56,6 +59,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [blocked-handlers](decisions/scheduling/blocked-handlers.md) | A watchdog replaces a driver that user code blocks. |
 | [call-cost](decisions/scheduling/call-cost.md) | The profile of a small call is flat, so gains come from many small changes. |
 | [cold-wake-ups](decisions/scheduling/cold-wake-ups.md) | At peak, a wake-up less and denser code each save 2%; fewer locks and clock readings save nothing. |
+| [detached-overload](decisions/scheduling/detached-overload.md) | An overloaded host reports the wait of detached calls, and their caller keeps only 400 ms of work under way. After 15 s at three times its capacity, a host recovers in 0.5 s instead of 30 s. |
 | [driver-heuristics](decisions/scheduling/driver-heuristics.md) | Prefetching earned 2% and is gone; polling, extra reads and timer rearming earn their place. |
 | [handler-scheduling](decisions/scheduling/handler-scheduling.md) | Handlers on the driver's task. Replaced by blocked-handlers and service-order. |
 | [multi-core-host](decisions/scheduling/multi-core-host.md) | One endpoint for all cores. Replaced by the partitions of session-ownership. |
@@ -75,10 +79,14 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [admitted-transfers](decisions/streams/admitted-transfers.md) | Bulk data without a free slot continues in datagrams. |
 | [connection-slots](decisions/streams/connection-slots.md) | The responder grants connections explicitly, so a peer can tell a queue from a dead host. Its queues are replaced by admitted-transfers. |
+| [cpu-limit](decisions/streams/cpu-limit.md) | While its threads are over 90% busy, a node runs fewer transfers at once, down to eight, and it finishes a chunk before another source produces one. For 5,000 downloads of 4 MB from one core, that cut the memory from 715 to 74 MiB and the residents' p99 from 3.7 s to 7 ms. |
+| [declared-files](decisions/streams/declared-files.md) | `with_length` and `FileOptions` replace what the library inferred from a file's age. A declared length is enforced at both ends, and travels in a frame of its own just before the message. |
+| [disk-and-descriptors](decisions/streams/disk-and-descriptors.md) | One `fdatasync` at a time runs beside the writes, with a window that follows the disk's measured rate. One semaphore type, of which a peer gets at most twice the free permits, shares both the descriptors and the blocking threads. |
 | [foreign-delay](decisions/streams/foreign-delay.md) | A drain measures the delay that others cause, and transfers keep their own queue above it. |
 | [payload-priority](decisions/streams/payload-priority.md) | A payload precedes streams in the scheduler and on its connection. |
 | [pool-fairness](decisions/streams/pool-fairness.md) | Waiting in the kernel's accept queue. Replaced by connection-slots. |
 | [reply-memory](decisions/streams/reply-memory.md) | A handler is not polled while its session's replies exceed their limit. |
+| [slower-links](decisions/streams/slower-links.md) | While transfers use connections, a node measures its link by pinging sessions that wait for a grant, and 30 workers with 1 Gbit/s then use 92 to 94% of a shard's 25 Gbit/s instead of 30 to 63%. Refunding the whole unused part of a grant raises transfers of 16 KB from 9,000 to 63,000 a second. |
 | [stampede-transfers](decisions/streams/stampede-transfers.md) | On a fast link, a short transfer costs its datagrams. It assumes the size of other links, and skips slow start. |
 | [stream-credit](decisions/streams/stream-credit.md) | Real bytes are charged, not reservations. |
 | [streamed-byte](decisions/streams/streamed-byte.md) | The floor of a byte is one cipher pass and one copy through the kernel. |
@@ -97,8 +105,10 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [grpc-baseline](decisions/testing/grpc-baseline.md) | All systems run under one harness. |
 | [history-checking](decisions/testing/history-checking.md) | Every call is checked, from summaries of logs that survive a kill. |
 | [independent-check](decisions/testing/independent-check.md) | A second program and checker test the promises without their authors' assumptions. |
+| [kernel-links](decisions/testing/kernel-links.md) | The kernel queues the grid's links, with one `tbf` on an `ifb` device for each direction, and a forwarder only adds delays. `gigabytes` then takes 2.3 cores on plain sockets; with delays, only one of six runs kept up with 2.4 GB/s, on shared cores. |
 | [replicas-in-the-grid](decisions/testing/replicas-in-the-grid.md) | The seed chooses every host, so the grid has no use for a `ReplicaSet`. |
 | [simulation](decisions/testing/simulation.md) | The simulator drives the production state machine, with real cryptography. |
+| [where-the-time-goes](decisions/testing/where-the-time-goes.md) | A worker returns the phases of a job's slowest first call in its reply, so the scheduler's machine holds the whole job and no clocks are compared. At 6,430 processes the recording is lost in the noise of a shared machine, and it adds 30 to 70 KB to a machine's summary. |
 
 ### transport
 
@@ -106,6 +116,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [datagrams-of-a-session](decisions/transport/datagrams-of-a-session.md) | Each datagram costs a wake-up, so a session's life needs few of them. |
 | [deferred-acks](decisions/transport/deferred-acks.md) | A sparse call takes two datagrams. |
+| [feature-negotiation](decisions/transport/feature-negotiation.md) | The protocol stays 5, and each addition has a bit that only senders consult. It adds 8 bytes to each handshake message. |
 | [first-contact-under-loss](decisions/transport/first-contact-under-loss.md) | A new session must recover from loss as fast as an established one. |
 | [first-contact](decisions/transport/first-contact.md) | Deferring the ephemeral agreement gained less than 2x and was removed; the steps that lose nothing gained at most 6%. |
 | [handshake-batches](decisions/transport/handshake-batches.md) | On virtual machines X25519 is a seventh of a first contact, so batches of 32 gain more than cheaper cryptography. |
@@ -137,6 +148,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [cost-of-the-new-core](measurements/cost-of-the-new-core.md) | Figures of earlier versions on one machine. |
 | [cost-of-version-4](measurements/cost-of-version-4.md) | On one machine, the job p99 fell by 17% at peak and 43% for wide jobs. |
 | [figures-of-version-2](measurements/figures-of-version-2.md) | Figures of earlier versions on one machine. |
+| [files](measurements/files.md) | Early writeback hides the final `fsync`, and an immutable file saves the second read, so both cases now approach the rate of a stream from memory to memory. That rate was 57 to 89% of plain AES-GCM on TCP. In the last series a save reached 1.4x the control in the median, and an immutable file 79%; earlier series were worse. |
 | [fleet-of-version-3](measurements/fleet-of-version-3.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [fleet-of-version-4](measurements/fleet-of-version-4.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [fleet](measurements/fleet.md) | A fleet shows extra round trips and full links, which loopback hides. |
@@ -166,6 +178,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [interrupt-skips-call](bugs/call-state/interrupt-skips-call.md) | Ctrl-C on a Python host skipped a detached call |
 | [late-refusal-of-dynamic-object](bugs/call-state/late-refusal-of-dynamic-object.md) | Calls and gifts ran without a call that was refused late |
 | [nested-stream-hang](bugs/call-state/nested-stream-hang.md) | A nested call's result stream ignored the handler's cancellation |
+| [onward-gift-behind-unopened-credit](bugs/call-state/onward-gift-behind-unopened-credit.md) | An onward gift timed out behind 33 KB of calls, without a fault |
 | [pipeline-of-ended-session](bugs/call-state/pipeline-of-ended-session.md) | A host discards the detached pipelined calls of an ended session |
 | [pipeline-with-context](bugs/call-state/pipeline-with-context.md) | Pipelining under `with_context` always failed |
 | [pipelined-retry](bugs/call-state/pipelined-retry.md) | `ReplicaSet::call` repeated calls that had run |
@@ -202,6 +215,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [check-stalled-gift](bugs/checker-and-tests/check-stalled-gift.md) | The checker passed a gift that was stalled for a minute |
 | [grid-crash-in-drain](bugs/checker-and-tests/grid-crash-in-drain.md) | The grid passed a run in which a shard crashed during its drain |
 | [old-compact-bound](bugs/checker-and-tests/old-compact-bound.md) | `merge` ignored a time bound for compact files of earlier releases |
+| [plain-sockets-lose-jobs](bugs/checker-and-tests/plain-sockets-lose-jobs.md) | Plain sockets lose 4% of jobs on a few shards beside large artifacts |
 | [refused-replay-in-simulator](bugs/checker-and-tests/refused-replay-in-simulator.md) | The simulator took the refusal of a replayed call for its outcome |
 | [slow-fork-test](bugs/checker-and-tests/slow-fork-test.md) | A test of forked Python children timed out on an overloaded machine |
 | [starved-isolation-test](bugs/checker-and-tests/starved-isolation-test.md) | An isolation test timed out on an overloaded machine |
@@ -262,6 +276,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [blocked-log](bugs/driver-starvation/blocked-log.md) | A log subscriber stalled or stopped the node |
 | [blocking-handler](bugs/driver-starvation/blocking-handler.md) | One blocking handler stopped other peers' streams |
+| [heap-trim](bugs/driver-starvation/heap-trim.md) | The end of a stampede stalled a host with a large heap for 0.4 s |
 | [late-timeouts](bugs/driver-starvation/late-timeouts.md) | A starved caller's timeouts came after a plain timer |
 | [light-client](bugs/driver-starvation/light-client.md) | An overloaded host refused a light client |
 | [nested-blocking](bugs/driver-starvation/nested-blocking.md) | Handlers that blocked on nested calls stopped the node for good |
@@ -290,6 +305,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [restored-mtime](bugs/file-streams/restored-mtime.md) | A file that was rewritten during its stream arrived mixed |
 | [save-group](bugs/file-streams/save-group.md) | `save` let another group read a private file |
 | [save-link-count](bugs/file-streams/save-link-count.md) | A crash after `save` lost the new file and the earlier one |
+| [save-owner](bugs/file-streams/save-owner.md) | `save` failed with `EPERM` in a process that had only `CAP_CHOWN` |
 | [shared-offset](bugs/file-streams/shared-offset.md) | Overlapping streams of a cloned file each ended cleanly with half of its bytes |
 | [sysctl-file](bugs/file-streams/sysctl-file.md) | A file under `/proc/sys` arrived as one byte |
 
@@ -318,6 +334,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [dial-back-not-executed](bugs/paths-liveness/dial-back-not-executed.md) | A call that had run was `NotExecuted` after its host had dialled back |
 | [dial-back-route](bugs/paths-liveness/dial-back-route.md) | Gifts of a host behind NAT failed after a lost connection or a restart |
+| [dropped-segmented-sends](bugs/paths-liveness/dropped-segmented-sends.md) | A path that drops segmented sends counted as working |
 | [endless-acknowledgement-requests](bugs/paths-liveness/endless-acknowledgement-requests.md) | A connection that bulk data avoided got empty records without end |
 | [failure-detection](bugs/paths-liveness/failure-detection.md) | Suspicion came late on a long round trip |
 | [few-connections](bugs/paths-liveness/few-connections.md) | A handoff timed out at a node without UDP that had fewer connections than sessions |
@@ -329,6 +346,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [mtu-black-hole](bugs/paths-liveness/mtu-black-hole.md) | Bulk data kept returning to connections that carried nothing |
 | [nat-second-session](bugs/paths-liveness/nat-second-session.md) | Sessions that were started toward a NAT mapping neither followed nor shared it |
 | [nat-without-udp](bugs/paths-liveness/nat-without-udp.md) | Gifts of a host behind NAT failed at a recipient with several partitions, without UDP |
+| [offload-after-one-error](bugs/paths-liveness/offload-after-one-error.md) | One peer's send error turned segmentation offload off for all peers |
 | [overdue-dial](bugs/paths-liveness/overdue-dial.md) | Bulk data waited a second for a lost SYN |
 | [partition](bugs/paths-liveness/partition.md) | Sessions ended in a partition that was shorter than the lease |
 | [slow-fallback](bugs/paths-liveness/slow-fallback.md) | The move to TCP timed out chains of gifts |
@@ -344,6 +362,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [arguments-behind-results](bugs/payload-memory/arguments-behind-results.md) | On a full node, large arguments waited for as long as results kept arriving |
 | [copied-containers](bugs/payload-memory/copied-containers.md) | The copies of containers in Python results had no limit |
 | [dead-uploaders](bugs/payload-memory/dead-uploaders.md) | Peers that stopped during their large calls stalled every other large call |
+| [detached-call-behind-results](bugs/payload-memory/detached-call-behind-results.md) | A killed caller's detached call never ran behind large results |
 | [gift-behind-results](bugs/payload-memory/gift-behind-results.md) | A gift waited for its giver's Python results |
 | [gift-behind-running-handlers](bugs/payload-memory/gift-behind-running-handlers.md) | A gift waited too long for its giver's handlers, or lifted their limit |
 | [large-call-behind-stream](bugs/payload-memory/large-call-behind-stream.md) | A large call was never sent beside a concurrent call |
@@ -545,6 +564,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [detached-behind-upload](bugs/timeouts/detached-behind-upload.md) | A detached call was discarded while the call ahead was within its deadline |
 | [detached-call-starts-cancelled](bugs/timeouts/detached-call-starts-cancelled.md) | A detached call started with a cancelled `Context` |
 | [early-deadline](bugs/timeouts/early-deadline.md) | A handler saw an earlier deadline than its caller set |
+| [early-expiry](bugs/timeouts/early-expiry.md) | A host expired calls up to 270 ms before their deadlines |
 | [expired-call-on-tcp](bugs/timeouts/expired-call-on-tcp.md) | Without UDP, a paused host started expired calls |
 | [expired-large-call](bugs/timeouts/expired-large-call.md) | A paused host started a large call after its deadline |
 | [expired-stream-call](bugs/timeouts/expired-stream-call.md) | A call with a stream started long after its timeout |
