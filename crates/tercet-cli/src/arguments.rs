@@ -17,13 +17,14 @@ pub async fn build_arguments(source: Option<&String>, node: &Node, transfers: &m
     if !matches!(&arguments, Value::Map(entries) if !json::is_tagged(entries)) {
         bail!(r#"the arguments must be a JSON object by parameter name, such as '{{"job_id": 7}}'"#);
     }
-    let mut references = Vec::new();
+    let (mut references, mut blobs) = (Vec::new(), Vec::new());
     expand_tags(&mut arguments, &mut |value, tag, content| {
         match (tag, content) {
             (json::FILE, content) => *value = transfers.open_upload(Upload::parse(content)?)?.into(),
             (json::MESSAGES, Value::String(path)) => {
                 *value = Value::from_fields([(tag, transfers.open_messages(path)?.into())]);
             }
+            (json::BLOB, Value::String(path)) => blobs.push((value, path)),
             (_, Value::String(source)) => {
                 references.push((value, Target::parse(&read_argument(&source)?).context(json::REFERENCE)?));
             }
@@ -31,6 +32,9 @@ pub async fn build_arguments(source: Option<&String>, node: &Node, transfers: &m
         }
         Ok(())
     })?;
+    for (value, path) in blobs {
+        *value = transfers.host_blob(&path).await?.into();
+    }
     for (value, target) in references {
         *value = target.acquire_reference(node).await?.into();
     }
@@ -80,9 +84,11 @@ fn expand_tags<'a>(
             }
             (json::FLOAT, Value::String(text)) => Value::Float(text.parse().context("$float is not a number")?),
             (json::MAP, Value::Array(pairs)) => Value::Map(pairs.into_iter().map(split_pair).collect::<Result<_>>()?),
-            (json::FILE | json::MESSAGES | json::REFERENCE, content) => return expand_attachment(value, &tag, content),
+            (json::FILE | json::BLOB | json::MESSAGES | json::REFERENCE, content) => {
+                return expand_attachment(value, &tag, content);
+            }
             _ => bail!(
-                "invalid {tag:?} object: expected $file, $messages, $reference, $bytes or $float with a string, or $map"
+                "invalid {tag:?} object: expected $file, $blob, $messages, $reference, $bytes or $float with a string, or $map"
             ),
         };
     }

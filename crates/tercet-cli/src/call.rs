@@ -11,6 +11,7 @@ use crate::client::{Client, ClientOptions};
 use crate::destination::open_destinations;
 use crate::exit::Failure;
 use crate::interrupt::Interrupts;
+use crate::node::ListenOptions;
 use crate::result::{export_result, is_application_error};
 use crate::sequence::call_in_sequence;
 use crate::terminal::{Format, print_error_line, print_line};
@@ -21,6 +22,7 @@ const HELP: &str = r#"Values that JSON lacks:
   {"$file": "PATH"}         A stream of a file's bytes; - is standard input
   {"$file": {"path": "PATH", "offset": N, "length": N, "immutable": true}}
                             A range of it; an immutable file is read only once
+  {"$blob": "PATH"}         A blob of a file, for an upload that resumes
   {"$messages": "PATH"}     A message stream of a file's JSON Lines; - is standard input
   {"$reference": "TARGET"}  A reference, from a URI, a certificate, @FILE or env:NAME
   {"$bytes": "BASE64"}      Binary data
@@ -41,7 +43,7 @@ pub struct Options {
     method: String,
     /// JSON object by parameter name, or @FILE, or @- for standard input [default: {}]
     arguments: Option<String>,
-    /// File for a stream in the result, or - for standard output. Repeat it for several streams. A message stream
+    /// File for a stream or blob in the result, or - for standard output. Repeat it for several. A message stream
     /// is written as JSON Lines, by default to standard output
     #[arg(short, long, value_name = "FILE")]
     output: Vec<PathBuf>,
@@ -57,6 +59,8 @@ pub struct Options {
     /// Print to standard error where the time of the connection, the calls and the streams went
     #[arg(long)]
     timings: bool,
+    #[command(flatten)]
+    pub listener: ListenOptions,
 }
 
 pub async fn call_method(client: &Client, options: &Options, format: Format) -> Result<()> {
@@ -67,7 +71,7 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
 
 async fn run_call(client: &Client, options: &Options, format: Format, timing_log: &Rc<TimingLog>) -> Result<()> {
     let (mut interrupts, pipe_guard) = Interrupts::listen(format)?;
-    let mut transfers = Transfers::new(pipe_guard, timing_log.clone());
+    let mut transfers = Transfers::new(&client.node, client.get_timeout(), pipe_guard, timing_log.clone());
     let prepare = async {
         let destinations = open_destinations(&options.output).await?;
         let arguments = build_arguments(options.arguments.as_ref(), &client.node, &mut transfers).await?;
@@ -83,6 +87,11 @@ async fn run_call(client: &Client, options: &Options, format: Format, timing_log
     let (destinations, target, arguments, next_arguments, has_uploads) =
         interrupts.run_step(prepare, Failure::NotExecuted).await?;
 
+    let has_blobs = !transfers.blob_uploads.is_empty();
+    if has_blobs {
+        client.disable_timeout();
+    }
+    let target = client.apply_call_options(&target);
     let call = async {
         match options.then.first() {
             Some(next_method) => {
@@ -92,6 +101,12 @@ async fn run_call(client: &Client, options: &Options, format: Format, timing_log
             None => Ok(timing_log
                 .await_call(&options.method, target.call_dynamic(&options.method, arguments).cancel_on_drop())
                 .await?),
+        }
+    };
+    let call = async {
+        tokio::select! {
+            result = call => result,
+            error = transfers.blob_uploads.wait_for_stall(), if has_blobs => Err(error.context(Failure::OutcomeUnknown)),
         }
     };
     let mut result = interrupts.run_step(call, Failure::OutcomeUnknown).await?;

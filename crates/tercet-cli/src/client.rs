@@ -1,15 +1,13 @@
 //! The node through which a command reaches its target.
 
-use std::path::{Path, PathBuf};
+use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tercet::{CallError, Config, Node, NodeKey, Reference, RejectReason, Remote};
+use tercet::{CallError, CallInfo, Interceptor, Node, Reference, RejectReason, Remote};
 
+use crate::node::{ListenOptions, NodeOptions, run_node};
 use crate::target::{Target, read_argument};
-
-/// Enough to tell a live host. A failed command does not wait for a dead one, or for its uploads.
-const SHUTDOWN_TIMEOUT_AFTER_FAILURE: Duration = Duration::from_millis(300);
 
 #[derive(clap::Args)]
 pub struct ClientOptions {
@@ -24,50 +22,70 @@ pub struct ClientOptions {
     /// Metadata for each call. Repeat it for several keys
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_metadata)]
     metadata: Vec<(String, String)>,
-    /// Key file of this command's node [default: a new key]
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
-    /// TOML configuration of this command's node
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
+    #[command(flatten)]
+    node: NodeOptions,
 }
 
 pub struct Client {
     pub node: Node,
     /// Any other timeout is the node's `call_timeout`, since only that restarts with the progress of a large payload.
-    has_no_timeout: bool,
-    metadata: Vec<(String, String)>,
+    has_no_timeout: Cell<bool>,
     /// Only `top` has more than one.
     pub targets: Vec<Target>,
 }
 
 impl Client {
-    pub async fn connect(&self) -> Result<Reference> {
+    pub fn get_target(&self) -> Result<&Target> {
         let [target] = &self.targets[..] else { bail!("expected one target, got {} lines", self.targets.len()) };
-        self.connect_to(target).await
+        Ok(target)
+    }
+
+    pub async fn connect(&self) -> Result<Reference> {
+        self.connect_to(self.get_target()?).await
     }
 
     pub async fn connect_to(&self, target: &Target) -> Result<Reference> {
         Ok(self.apply_call_options(&target.acquire_reference(&self.node).await?))
     }
 
-    /// Returns a clone whose calls have the command's timeout and metadata.
+    /// Returns a clone whose calls have the command's timeout.
     pub fn apply_call_options(&self, reference: &Reference) -> Reference {
-        let reference = if self.has_no_timeout { reference.with_timeout(Duration::MAX) } else { reference.clone() };
-        self.metadata.iter().fold(reference, |reference, (key, value)| reference.with_metadata(key, value))
+        if self.has_no_timeout.get() { reference.with_timeout(Duration::MAX) } else { reference.clone() }
+    }
+
+    pub fn get_timeout(&self) -> Duration {
+        if self.has_no_timeout.get() { Duration::MAX } else { self.node.config().call_timeout }
+    }
+
+    /// For a caller that enforces the timeout itself. It affects later uses of `apply_call_options`.
+    pub fn disable_timeout(&self) {
+        self.has_no_timeout.set(true);
+    }
+}
+
+/// Adds `--metadata` to every call of the node, which includes those that fetch a blob.
+struct MetadataInterceptor(Vec<(String, String)>);
+
+impl Interceptor for MetadataInterceptor {
+    fn before_call(&self, call: &mut CallInfo) -> Result<(), String> {
+        for (key, value) in &self.0 {
+            call.metadata_mut().insert(key, value);
+        }
+        Ok(())
     }
 }
 
 impl ClientOptions {
-    /// Runs `command` on this thread, where it may block on files, and the node on another.
+    /// Runs `command` with [`run_node`].
     pub fn run(&self, command: impl AsyncFnOnce(&Client) -> Result<()>) -> Result<()> {
-        self.run_with_targets(&[], command)
+        self.run_with(&[], &ListenOptions::default(), command)
     }
 
     /// Each line of each argument is a target.
-    pub fn run_with_targets(
+    pub fn run_with(
         &self,
         more_targets: &[String],
+        listener: &ListenOptions,
         command: impl AsyncFnOnce(&Client) -> Result<()>,
     ) -> Result<()> {
         let mut targets = Vec::new();
@@ -76,29 +94,15 @@ impl ClientOptions {
                 targets.push(Target::parse(line)?);
             }
         }
-        let key = self.key.as_deref().map_or_else(|| Ok(NodeKey::generate()), load_key)?;
-        let mut config = load_config(self.config.as_deref())?;
         let has_no_timeout = self.timeout == Some(Duration::MAX);
-        config.call_timeout = self.timeout.filter(|_| !has_no_timeout).unwrap_or(config.call_timeout);
-        config.handoff_timeout = self.connect_timeout.unwrap_or(config.handoff_timeout);
-
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let result = runtime.block_on(async {
-            let client = Client {
-                node: Node::builder().key(key).config(config).start().await?,
-                has_no_timeout,
-                metadata: self.metadata.clone(),
-                targets,
-            };
-            let result = command(&client).await;
-            let timeout = if result.is_ok() { Duration::MAX } else { SHUTDOWN_TIMEOUT_AFTER_FAILURE };
-            // If this times out, the host releases the session when its lease ends.
-            let _ = tokio::time::timeout(timeout, client.node.shutdown()).await;
-            result
-        });
-        // A read of standard input cannot be interrupted.
-        runtime.shutdown_background();
-        result
+        let builder = self.node.create_builder(|config| {
+            config.call_timeout = self.timeout.filter(|_| !has_no_timeout).unwrap_or(config.call_timeout);
+            config.handoff_timeout = self.connect_timeout.unwrap_or(config.handoff_timeout);
+        })?;
+        let builder = listener.apply_to(builder).interceptor(MetadataInterceptor(self.metadata.clone()));
+        run_node(builder, async |node| {
+            command(&Client { node: node.clone(), has_no_timeout: has_no_timeout.into(), targets }).await
+        })
     }
 }
 
@@ -107,14 +111,6 @@ pub fn check_administration_result<T>(result: Result<T, CallError>) -> Result<T>
         bail!("the target is not an administration object; use the URI that `publish_administration` returns");
     }
     Ok(result?)
-}
-
-pub fn load_key(path: &Path) -> Result<NodeKey> {
-    NodeKey::load(path).with_context(|| format!("cannot load key file {path:?}"))
-}
-
-pub fn load_config(path: Option<&Path>) -> Result<Config> {
-    Ok(path.map(Config::load).transpose()?.unwrap_or_default())
 }
 
 fn parse_metadata(text: &str) -> Result<(String, String)> {

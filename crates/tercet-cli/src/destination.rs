@@ -19,6 +19,7 @@ use crate::terminal::STANDARD_STREAM;
 pub struct Destination {
     pub name: String,
     pub is_standard_output: bool,
+    path: PathBuf,
     writer: Writer,
 }
 
@@ -47,11 +48,15 @@ impl Destination {
                 result => result?,
             }
         };
-        Ok(Self { name, is_standard_output, writer })
+        Ok(Self { name, is_standard_output, path: path.to_owned(), writer })
     }
 
     pub fn is_replacement(&self) -> bool {
         matches!(self.writer, Writer::Replacement(..))
+    }
+
+    pub fn get_replaced_path(&self) -> Option<PathBuf> {
+        self.is_replacement().then(|| self.path.clone())
     }
 
     /// Returns the number of bytes written.

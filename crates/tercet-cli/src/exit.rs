@@ -29,16 +29,19 @@ pub enum Failure {
     NotExecuted,
     OutcomeUnknown,
     IncompleteResult,
+    InvalidBlob,
+    HostUnavailable,
+    IncompleteFetch,
 }
 
 impl Failure {
     pub fn get_exit_status(self) -> u8 {
         match self {
-            Self::ApplicationError | Self::NotServing => 1,
+            Self::ApplicationError | Self::NotServing | Self::InvalidBlob => 1,
             Self::InvalidInput => 2,
-            Self::NotExecuted => 3,
+            Self::NotExecuted | Self::HostUnavailable => 3,
             Self::OutcomeUnknown => 4,
-            Self::IncompleteResult => 5,
+            Self::IncompleteResult | Self::IncompleteFetch => 5,
         }
     }
 }
@@ -52,6 +55,9 @@ impl fmt::Display for Failure {
             Self::NotExecuted => "call was not executed",
             Self::OutcomeUnknown => "call outcome is unknown",
             Self::IncompleteResult => "the method ran, but its result is incomplete",
+            Self::InvalidBlob => "the blob was not stored",
+            Self::HostUnavailable => "the fetch has not started",
+            Self::IncompleteFetch => "the fetch is incomplete; repeat the command to continue it",
         })
     }
 }

@@ -1,4 +1,4 @@
-//! SIGINT and SIGTERM during `tercet call`.
+//! SIGINT and SIGTERM during `tercet call` and `tercet fetch`.
 
 use std::io;
 use std::pin::pin;
@@ -68,6 +68,10 @@ impl Interrupts {
             std::process::exit(failure.get_exit_status().into());
         });
         Ok((Self { cause, failure, has_signal, end_requests }, PipeGuard(request_sender)))
+    }
+
+    pub async fn wait_for_signal(&mut self) {
+        _ = self.cause.wait_for(Option::is_some).await;
     }
 
     /// Ends `step` with `failure` on a signal. Dropping it cancels its calls and removes its temporary files.

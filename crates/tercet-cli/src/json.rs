@@ -14,6 +14,8 @@ pub const FLOAT: &str = "$float";
 pub const MAP: &str = "$map";
 /// A stream from a file.
 pub const FILE: &str = "$file";
+/// A file that the command hosts as a blob; in a result, a blob that it has fetched.
+pub const BLOB: &str = "$blob";
 /// A stream in a result.
 pub const STREAM: &str = "$stream";
 /// A message stream: JSON Lines from or to a file. It is also the key under which a value holds the stream.

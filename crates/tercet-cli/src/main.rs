@@ -1,6 +1,7 @@
 //! The `tercet` command: call, inspect and monitor Tercet nodes.
 
 mod arguments;
+mod blob;
 mod call;
 mod client;
 mod describe;
@@ -10,6 +11,7 @@ mod health;
 mod interrupt;
 mod json;
 mod messages;
+mod node;
 mod offline;
 mod ping;
 mod result;
@@ -25,6 +27,7 @@ use std::process::ExitCode;
 use anyhow::{Result, anyhow};
 use clap::{CommandFactory, Parser, Subcommand};
 
+use crate::node::ListenOptions;
 use crate::terminal::Format;
 
 /// Call, inspect and monitor Tercet nodes.
@@ -41,6 +44,8 @@ struct Options {
 #[derive(Subcommand)]
 enum Command {
     Call(call::Options),
+    Fetch(blob::fetch::Options),
+    Host(blob::host::Options),
     Describe(describe::Options),
     Ping(ping::Options),
     Health(health::Options),
@@ -76,15 +81,23 @@ fn report_usage_error(error: &clap::Error) -> ExitCode {
 
 fn run_command(command: Command, format: Format) -> Result<()> {
     match command {
-        Command::Call(options) => options.client.run(async |client| call::call_method(client, &options, format).await),
+        Command::Call(options) => options
+            .client
+            .run_with(&[], &options.listener, async |client| call::call_method(client, &options, format).await),
+        Command::Fetch(options) => options
+            .client
+            .run_with(&[], &options.listener, async |client| blob::fetch::fetch_blob(client, &options, format).await),
+        Command::Host(options) => blob::host::host_file(&options, format),
         Command::Describe(options) => {
             options.client.run(async |client| describe::print_interface(client, format).await)
         }
         Command::Ping(options) => options.client.run(async |client| ping::ping_object(client, &options, format).await),
         Command::Health(options) => options.client.run(async |client| health::check_health(client, format).await),
-        Command::Top(options) => options
-            .client
-            .run_with_targets(&options.more_targets, async |client| top::monitor_nodes(client, &options, format).await),
+        Command::Top(options) => {
+            options.client.run_with(&options.more_targets, &ListenOptions::default(), async |client| {
+                top::monitor_nodes(client, &options, format).await
+            })
+        }
         Command::Inspect(options) => offline::inspect_value(&options, format),
         Command::Keygen(options) => offline::generate_key(&options, format),
         Command::Uri(options) => offline::print_uri(options, format),

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
 use tercet::{Address, Certificate, NodeKey, Uri};
 
-use crate::client::{load_config, load_key};
+use crate::node::{load_config, load_key};
 use crate::target::{Target, read_argument};
 use crate::terminal::Format;
 

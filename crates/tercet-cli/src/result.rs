@@ -4,7 +4,9 @@ use anyhow::{Context, Result, bail, ensure};
 use data_encoding::BASE64;
 use futures_util::future::{FutureExt, try_join, try_join_all};
 use tercet::{NodeId, Remote, Value};
+use tercet_blob::Description;
 
+use crate::blob::download::is_blob;
 use crate::destination::Destination;
 use crate::json;
 use crate::messages::write_lines;
@@ -20,9 +22,9 @@ pub struct Delivery {
     pub uploads: Result<Result<()>>,
 }
 
-/// Rewrites `result` to a value that JSON can represent. Its streams go to `destinations`, in order, and its references
-/// become certificates for `recipient` or else object IDs. Without `destinations`, a message stream goes to standard
-/// output.
+/// Rewrites `result` to a value that JSON can represent. Its streams go to `destinations`, in order, and so do its blobs
+/// while there are more of those than streams. Its other references become certificates for `recipient` or else object
+/// IDs. Without `destinations`, a message stream goes to standard output.
 pub async fn export_result(
     result: &mut Value,
     mut destinations: Vec<Destination>,
@@ -34,16 +36,15 @@ pub async fn export_result(
     if destinations.is_empty() && attachments.iter().any(|value| is_message_stream(value)) {
         destinations.push(Destination::open(STANDARD_STREAM.as_ref()).await?);
     }
-    let (mut references, streams): (Vec<_>, Vec<_>) =
-        attachments.into_iter().partition(|value| matches!(value, Value::Reference(_)));
-    ensure!(streams.len() <= destinations.len(), "pass --output FILE for each stream in the result");
+    let (downloads, mut references) = select_downloads(attachments, destinations.len()).await?;
+    ensure!(downloads.len() <= destinations.len(), "pass --output FILE for each stream in the result");
     let uses_standard_output = destinations.iter().any(|destination| destination.is_standard_output);
     let mut destinations = destinations.into_iter();
     // Streams are read concurrently, because a sender may not finish one before another makes progress.
-    let downloads = streams
+    let downloads = downloads
         .into_iter()
         .zip(&mut destinations)
-        .map(|(value, destination)| export_stream(value, destination, &transfers));
+        .map(|(value, destination)| export_download(value, destination, &transfers));
     // An object ID stays true although its reference may break during the transfers.
     let ids = references.extract_if(.., |_| recipient.is_none()).map(|value| export_reference(value, None));
     let (final_errors, id_result) = try_join(try_join_all(downloads), try_join_all(ids).map(Ok)).await?;
@@ -54,15 +55,42 @@ pub async fn export_result(
     // A certificate expires, so it is issued last.
     try_join_all(references.into_iter().map(|value| export_reference(value, recipient))).await?;
     match destinations.next() {
-        Some(unused) if !is_application_error(result) => bail!("it has no stream for --output {}", unused.name),
+        Some(unused) if !is_application_error(result) => bail!("it has no stream or blob for --output {}", unused.name),
         _ => Ok(Delivery { uses_standard_output, has_final_error, uploads }),
     }
 }
 
+/// Returns the attachments that need a destination, and the other references.
+async fn select_downloads(
+    attachments: Vec<&mut Value>,
+    destination_count: usize,
+) -> Result<(Vec<&mut Value>, Vec<&mut Value>)> {
+    let stream_count = attachments.iter().filter(|value| !matches!(value, Value::Reference(_))).count();
+    let mut spare_count = destination_count.saturating_sub(stream_count);
+    let (mut downloads, mut references) = (Vec::new(), Vec::new());
+    for value in attachments {
+        match &*value {
+            Value::Reference(reference) if spare_count > 0 && is_blob(reference).await? => {
+                spare_count -= 1;
+                downloads.push(value);
+            }
+            Value::Reference(_) => references.push(value),
+            _ => downloads.push(value),
+        }
+    }
+    Ok((downloads, references))
+}
+
 /// Returns whether `value` was a message stream with a final error.
-async fn export_stream(value: &mut Value, destination: Destination, transfers: &Transfers) -> Result<bool> {
+async fn export_download(value: &mut Value, destination: Destination, transfers: &Transfers) -> Result<bool> {
     let path = ("path", destination.name.clone().into());
     let (content, is_message_stream) = match std::mem::take(value) {
+        Value::Reference(blob) => {
+            let Description { hash, length } = transfers.download_blob(&blob, destination).await?;
+            let fields = [path, ("bytes", length.into()), ("hash", hash.to_string().into())];
+            *value = tag_value(json::BLOB, Value::from_fields(fields));
+            return Ok(false);
+        }
         Value::Map(mut entries) => (entries.remove(0).1, true),
         content => (content, false),
     };

@@ -50,11 +50,17 @@ impl Target {
                 reference.ready().await.map(|()| reference)
             }
         };
-        let hint = match result {
-            Err(ReferenceError::Session(SessionError::PeerRefused(_))) => " (pass --key with a key that it allows)",
+        result.map_err(|error| self.explain_error(error))
+    }
+
+    /// Adds the host's addresses to the error of a connection attempt.
+    pub fn explain_error(&self, error: ReferenceError) -> anyhow::Error {
+        let hint = match error {
+            ReferenceError::Session(SessionError::PeerRefused(_)) => " (pass --key with a key that it allows)",
             _ => "",
         };
-        result.with_context(|| format!("cannot obtain a reference from {}{hint}", format_addresses(self.get_host().1)))
+        anyhow::Error::new(error)
+            .context(format!("cannot obtain a reference from {}{hint}", format_addresses(self.get_host().1)))
     }
 }
 

@@ -1,18 +1,22 @@
-//! Streams from and to files, with progress bars.
+//! Streams and blobs from and to files, with progress bars.
 
 use std::fs::File;
 use std::io::{self, Seek};
 use std::os::fd::AsFd;
 use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::TryStreamExt;
 use futures_util::future::join_all;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
-use tercet::{ByteStream, FileOptions, StreamError, Value};
+use tercet::{ByteStream, FileOptions, Node, Reference, StreamError, Value};
+use tercet_blob::{BlobConfig, Blobs, Description};
 use tokio::sync::oneshot;
 
+use crate::blob::download::download_blob;
+use crate::blob::upload::BlobUploads;
 use crate::destination::Destination;
 use crate::interrupt::PipeGuard;
 use crate::terminal::{STANDARD_STREAM, claim_standard_input};
@@ -75,16 +79,21 @@ pub struct Transfers {
     uploads: Vec<(String, oneshot::Receiver<StreamError>)>,
     /// The first failed read of an upload, or invalid line of a `$messages` file.
     input_error: Arc<OnceLock<String>>,
+    blobs: Blobs,
+    pub blob_uploads: BlobUploads,
     pub timing_log: Rc<TimingLog>,
 }
 
 impl Transfers {
-    pub fn new(pipe_guard: PipeGuard, timing_log: Rc<TimingLog>) -> Self {
+    pub fn new(node: &Node, timeout: Duration, pipe_guard: PipeGuard, timing_log: Rc<TimingLog>) -> Self {
+        let blobs = Blobs::new(node, BlobConfig::default());
         Self {
             pipe_guard,
             progress_bars: MultiProgress::new(),
             uploads: Vec::new(),
             input_error: Arc::default(),
+            blob_uploads: BlobUploads::new(blobs.clone(), timeout),
+            blobs,
             timing_log,
         }
     }
@@ -101,8 +110,12 @@ impl Transfers {
         Ok(self.add_upload(path, frames))
     }
 
+    pub async fn host_blob(&mut self, path: &str) -> Result<Reference> {
+        self.blob_uploads.host_file(path, &self.progress_bars).await
+    }
+
     pub fn has_uploads(&self) -> bool {
-        !self.uploads.is_empty()
+        !self.uploads.is_empty() || !self.blob_uploads.is_empty()
     }
 
     /// Waits until the host has stopped reading each upload, since a method can return before that. Returns the first
@@ -114,17 +127,25 @@ impl Transfers {
                 end.map_or(anyhow!("it was not sent"), Into::into).context(format!("the upload of {path:?} failed")),
             ),
         }));
-        let result = ends.await.into_iter().collect();
+        let (ends, blob_result) = tokio::join!(ends, self.blob_uploads.wait_for_release());
+        let result = ends.into_iter().chain([blob_result]).collect();
         self.input_error.get().map_or(Ok(result), |error| Err(anyhow!("{error}")))
     }
 
     /// Returns the number of bytes written.
     pub async fn download_stream(&self, stream: ByteStream, destination: Destination) -> Result<u64> {
-        let progress_bar = self.add_progress_bar(&destination.name, stream.length());
+        let progress_bar = add_progress_bar(&self.progress_bars, &destination.name, stream.length());
         destination.write_stream(show_progress(stream, progress_bar)).await
     }
 
-    fn open_input(&self, upload: &Upload) -> Result<ByteStream> {
+    pub async fn download_blob(&self, blob: &Reference, destination: Destination) -> Result<Description> {
+        let name = destination.name.clone();
+        let progress_bar = add_progress_bar(&self.progress_bars, &name, Some(0));
+        let result = download_blob(self.blobs.fetch(&blob.cast()), destination, progress_bar).await;
+        result.with_context(|| format!("cannot fetch the blob for {name:?}"))
+    }
+
+    fn open_input(&mut self, upload: &Upload) -> Result<ByteStream> {
         let path = upload.path.as_str();
         let file = if path == STANDARD_STREAM {
             claim_standard_input()?.as_fd().try_clone_to_owned()?.into()
@@ -137,7 +158,9 @@ impl Transfers {
             upload.create_stream(file, metadata.is_file()).with_context(|| format!("cannot read $file {path:?}"))?;
         let (length, file_length) =
             (bytes.length(), metadata.is_file().then(|| metadata.len().saturating_sub(upload.offset)));
-        let bytes = show_progress(bytes, self.add_progress_bar(path, length.or(file_length)));
+        let progress_bar = add_progress_bar(&self.progress_bars, path, length.or(file_length));
+        self.blob_uploads.stream_bars.push(progress_bar.clone());
+        let bytes = show_progress(bytes, progress_bar);
         Ok(declare_length(if metadata.is_file() { bytes } else { self.pipe_guard.guard_end(bytes) }, length))
     }
 
@@ -151,15 +174,15 @@ impl Transfers {
         self.uploads.push((path, end));
         stream
     }
+}
 
-    fn add_progress_bar(&self, name: &str, length: Option<u64>) -> ProgressBar {
-        let (progress_bar, template) = match length {
-            Some(length) => (ProgressBar::new(length), "{msg} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta}"),
-            None => (ProgressBar::no_length(), "{msg} {bytes} {bytes_per_sec}"),
-        };
-        let style = ProgressStyle::with_template(template).expect("the template is valid");
-        self.progress_bars.add(progress_bar.with_style(style).with_message(name.escape_debug().to_string()))
-    }
+pub fn add_progress_bar(progress_bars: &MultiProgress, name: &str, length: Option<u64>) -> ProgressBar {
+    let (progress_bar, template) = match length {
+        Some(length) => (ProgressBar::new(length), "{msg} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta}"),
+        None => (ProgressBar::no_length(), "{msg} {bytes} {bytes_per_sec}"),
+    };
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    progress_bars.add(progress_bar.with_style(style).with_message(name.escape_debug().to_string()))
 }
 
 fn declare_length(stream: ByteStream, length: Option<u64>) -> ByteStream {

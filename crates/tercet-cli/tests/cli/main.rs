@@ -1,5 +1,6 @@
 //! Runs the `tercet` executable against nodes on the loopback interface.
 
+mod blob;
 mod call;
 mod fixture;
 mod fleet;
