@@ -13,6 +13,8 @@ use tercet::{CallError, ReferenceError};
 use tercet_proto::redact_secrets;
 
 import_exception!(tercet, ApplicationError);
+import_exception!(tercet, BlobError);
+import_exception!(tercet, BlobUnavailableError);
 import_exception!(tercet, BrokenReferenceError);
 import_exception!(tercet, ForkedProcessError);
 import_exception!(tercet, NotExecutedError);
@@ -26,6 +28,8 @@ pub enum Error {
     Call(CallError),
     Reference(ReferenceError),
     Stream(String),
+    Blob(String),
+    BlobUnavailable(String),
     File(io::ErrorKind, String),
     Usage(&'static str),
     /// The object was created before a fork, and this process is the child.
@@ -48,6 +52,17 @@ impl Error {
     }
 }
 
+impl From<tercet_blob::BlobError> for Error {
+    fn from(error: tercet_blob::BlobError) -> Self {
+        use tercet_blob::BlobError::{Call, Io, Reference, Stream};
+        match error {
+            Io(error) => Self::File(error.kind(), error.to_string()),
+            Reference(_) | Call(_) | Stream(_) => Self::BlobUnavailable(error.to_string()),
+            error => Self::Blob(error.to_string()),
+        }
+    }
+}
+
 impl From<Error> for PyErr {
     fn from(error: Error) -> Self {
         match error {
@@ -55,6 +70,8 @@ impl From<Error> for PyErr {
             Error::Call(CallError::OutcomeUnknown(reason)) => OutcomeUnknownError::new_err(reason.to_string()),
             Error::Reference(error) => BrokenReferenceError::new_err(error.to_string()),
             Error::Stream(message) => StreamError::new_err(message),
+            Error::Blob(message) => BlobError::new_err(message),
+            Error::BlobUnavailable(message) => BlobUnavailableError::new_err(message),
             Error::File(kind, message) => io::Error::new(kind, message).into(),
             Error::Usage(message) => to_value_error(message),
             Error::Inherited => ForkedProcessError::new_err(

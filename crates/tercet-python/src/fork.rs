@@ -99,6 +99,8 @@ impl LazyImport {
 #[pyfunction]
 pub fn initialize_types(py: Python<'_>) {
     py.get_type::<error::ApplicationError>();
+    py.get_type::<error::BlobError>();
+    py.get_type::<error::BlobUnavailableError>();
     py.get_type::<error::BrokenReferenceError>();
     py.get_type::<error::ForkedProcessError>();
     py.get_type::<error::NotExecutedError>();

@@ -3,6 +3,7 @@
 //! Rust threads never take the GIL, and return the Python objects that they borrow. Values are converted on Python's threads, which also
 //! poll the futures; see [`operation`]. Doc comments of Python-visible items are their docstrings.
 
+mod blob;
 mod call;
 mod dictionary_probes;
 mod error;
@@ -41,6 +42,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
+        blob::{BlobConfig, BlobDescription, BlobFetch, BlobProgress},
         call::{Call, RemoteMethod, enable_call_interception},
         exit::stop_other_threads,
         fork::{finish_fork_in_child, initialize_types},

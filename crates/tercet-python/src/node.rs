@@ -11,10 +11,12 @@ use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use pyo3::types::PyTuple;
 use tercet::{Address, Config, ConfigError, Node, NodeId, StartError, Uri};
+use tercet_blob::Blobs;
 use tercet_proto::redact_secrets;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use crate::blob::{BlobConfig, BlobFetch, host_blob};
 use crate::error::{Error, to_value_error};
 use crate::exit::{call_python, collect_elements, extract_path, is_exiting};
 use crate::fork::ProcessLocal;
@@ -34,6 +36,7 @@ pub struct NativeNode {
     #[pyo3(get)]
     addresses: Vec<String>,
     pub inner: ProcessLocal<Node>,
+    blobs: ProcessLocal<Blobs>,
     pub result_memory: Arc<ResultMemory>,
     pub stopped: ProcessLocal<CancellationToken>,
     /// Its receivers are dropped once the hosted objects are.
@@ -52,6 +55,7 @@ impl NativeNode {
         config: Option<&Bound<'_, PyAny>>,
         name: Option<String>,
         allowed_peers: Option<&Bound<'_, PyAny>>,
+        blob_config: Option<&BlobConfig>,
     ) -> PyResult<Self> {
         let mut builder = Node::builder();
         if let Some(name) = name {
@@ -82,6 +86,7 @@ impl NativeNode {
             id: node.id().to_string(),
             addresses: node.addresses().iter().map(Address::to_string).collect(),
             result_memory: Arc::new(ResultMemory::new(node.config())),
+            blobs: ProcessLocal::new(Blobs::new(&node, blob_config.map(|config| config.0.clone()).unwrap_or_default())),
             inner: ProcessLocal::new(node),
             stopped: ProcessLocal::new(CancellationToken::new()),
             shutdown_guards: ProcessLocal::new(watch::Sender::new(())),
@@ -133,6 +138,28 @@ impl NativeNode {
 
     fn get_statistics(&self) -> Result<ReceivedValue, Error> {
         Ok(ReceivedValue::from_data(&self.inner.get()?.statistics()))
+    }
+
+    fn host_blob(&self, source: &Bound<'_, PyAny>) -> PyResult<Operation> {
+        host_blob(self.blobs.get()?.clone(), source)
+    }
+
+    fn fetch_blob(
+        &self,
+        blob: &Bound<'_, PyAny>,
+        expected_hash: Option<&str>,
+        max_length: Option<u64>,
+        reconnect_timeout: Option<f64>,
+    ) -> PyResult<BlobFetch> {
+        BlobFetch::new(self.blobs.get()?, blob, expected_hash, max_length, reconnect_timeout)
+    }
+
+    fn stop_serving_blobs(&self) -> Result<(), Error> {
+        self.blobs.get().map(Blobs::stop_serving)
+    }
+
+    fn get_blob_statistics(&self) -> Result<ReceivedValue, Error> {
+        Ok(ReceivedValue::from_data(&self.blobs.get()?.statistics()))
     }
 
     fn drain(&self) -> PyResult<Operation> {

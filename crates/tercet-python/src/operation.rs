@@ -41,7 +41,7 @@ pub fn disable_signal_checks() {
 /// Work that completes later. Await it, pass it to `asyncio.create_task`, or call `wait` to block the thread.
 ///
 /// Cancelling a task that awaits an operation ends only that wait: the operation can be awaited again. The
-/// exception is `ByteStream.save`, which it stops.
+/// exceptions are `ByteStream.save` and the operations of a `BlobFetch`, which it stops.
 #[pyclass(module = "tercet", frozen, generic, subclass)]
 pub struct Operation {
     future: ProcessLocal<SharedFuture>,

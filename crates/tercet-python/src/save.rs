@@ -1,9 +1,12 @@
-//! The operation of `ByteStream.save`, which a cancellation can stop only until it has replaced its file.
+//! The operation of a stream's or a blob's `save`, which a cancellation can stop only until it has replaced its file.
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 
-use futures_util::TryStreamExt;
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use pyo3::exceptions::asyncio::CancelledError;
 use pyo3::prelude::*;
@@ -13,9 +16,41 @@ use crate::error::Error;
 use crate::exit::call_python;
 use crate::fork::{LazyImport, ProcessLocal};
 use crate::operation::{Awaiter, Operation, extract_thrown_exception};
+use crate::poll_slot::PollSlot;
+use crate::runtime::spawn_task;
 
 /// Whether the file was replaced. Holding its lock delays the replacement.
 pub type ReplacementFlag = Arc<Mutex<bool>>;
+
+pub type StopFunction = Arc<dyn Fn() + Send + Sync>;
+
+/// Runs `future` on the runtime. The returned function and the drop of the operation each drop it before they return, so
+/// that it has no later effect. The function makes the operation fail with `stop_error`, unless `is_replaced` is set.
+pub fn spawn_stoppable<T>(
+    future: impl Future<Output = Result<T, Error>> + Send + 'static,
+    is_replaced: ReplacementFlag,
+    stop_error: Error,
+) -> io::Result<(Operation, StopFunction)>
+where
+    T: for<'py> IntoPyObject<'py> + Send + 'static,
+{
+    let slot = PollSlot::<BoxFuture<'static, _>>::new(future.boxed());
+    let outcome = spawn_task(slot.clone().poll_value(move |future, context| match future {
+        Some(future) => future.poll_unpin(context),
+        None => Poll::Ready(Err(stop_error.clone())),
+    }))?;
+    let guard = slot.clear_on_drop();
+    let operation = Operation::new(outcome.inspect(|_| drop(guard)));
+    let is_replaced = ProcessLocal::new(is_replaced);
+    let stop = move || {
+        if let Ok(is_replaced) = is_replaced.get().map(|is_replaced| is_replaced.lock())
+            && !*is_replaced
+        {
+            slot.clear();
+        }
+    };
+    Ok((operation, Arc::new(stop)))
+}
 
 pub async fn save_stream(
     stream: tercet::ByteStream,
@@ -32,7 +67,14 @@ pub async fn save_stream(
 
 /// A `save` in progress. A wait for it raises `CancelledError` only if the file was not replaced, and never will be.
 #[pyclass(module = "tercet._native", frozen, extends = Operation)]
-pub struct Save(pub ProcessLocal<ReplacementFlag>);
+pub struct Save(ProcessLocal<ReplacementFlag>);
+
+impl Save {
+    /// The cancellation hook of `operation` must stop it.
+    pub fn create(py: Python<'_>, operation: Operation, is_replaced: ReplacementFlag) -> PyResult<Py<Self>> {
+        Py::new(py, PyClassInitializer::from(operation).add_subclass(Self(ProcessLocal::new(is_replaced))))
+    }
+}
 
 #[pymethods]
 impl Save {

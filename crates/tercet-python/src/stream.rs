@@ -9,7 +9,6 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, StreamExt};
 use pyo3::prelude::*;
 use tercet::__private::Upstream;
@@ -18,12 +17,11 @@ use tokio::io::{AsyncReadExt, AsyncWrite};
 
 use crate::error::Error;
 use crate::exit::extract_path;
-use crate::fork::ProcessLocal;
 use crate::interrupt::{InterruptWatch, install_handler};
 use crate::operation::{NONE, Operation};
 use crate::poll_slot::PollSlot;
-use crate::runtime::{ensure_runtime, spawn_task};
-use crate::save::{ReplacementFlag, Save, save_stream};
+use crate::runtime::ensure_runtime;
+use crate::save::{ReplacementFlag, Save, StopFunction, save_stream, spawn_stoppable};
 use crate::time_slice::yield_if_due;
 use crate::timings::StreamTracker;
 use crate::upstream::{find_latest_reads, record_read};
@@ -45,10 +43,8 @@ pub struct ByteStream {
     /// A chunk may have been read, so the rest is not the whole stream.
     is_read: AtomicBool,
     /// Stops the `read_all` or `save` that has taken the stream.
-    stop_consumer: OnceLock<StopConsumer>,
+    stop_consumer: OnceLock<StopFunction>,
 }
-
-type StopConsumer = Arc<dyn Fn() + Send + Sync>;
 
 impl ByteStream {
     pub fn from_received(stream: tercet::ByteStream) -> Self {
@@ -102,32 +98,18 @@ impl ByteStream {
         Ok(turn.then(|()| read))
     }
 
-    /// Runs `consumer` on the runtime. The returned function, `close` and the drop of the operation each drop it before
-    /// they return, so that it has no later effect. The first two let it finish once `is_replaced` is set.
+    /// Runs `consumer` with [`spawn_stoppable`], and lets `close` stop it.
     fn spawn_consumer<T>(
         &self,
         consumer: impl Future<Output = Result<T, Error>> + Send + 'static,
         is_replaced: ReplacementFlag,
-    ) -> io::Result<(Operation, StopConsumer)>
+    ) -> io::Result<(Operation, StopFunction)>
     where
         T: for<'py> IntoPyObject<'py> + Send + 'static,
     {
-        let slot = PollSlot::<BoxFuture<'static, _>>::new(consumer.boxed());
-        let outcome = spawn_task(slot.clone().poll_value(|consumer, context| match consumer {
-            Some(consumer) => consumer.poll_unpin(context),
-            None => Poll::Ready(Err(Error::Stream("the stream was closed, or its `save` was cancelled".into()))),
-        }))?;
-        let guard = slot.clear_on_drop();
-        let operation = Operation::new(outcome.inspect(|_| drop(guard)));
-        let is_replaced = ProcessLocal::new(is_replaced);
-        let stop = move || {
-            if let Ok(is_replaced) = is_replaced.get().map(|is_replaced| is_replaced.lock())
-                && !*is_replaced
-            {
-                slot.clear();
-            }
-        };
-        Ok((operation, self.stop_consumer.get_or_init(|| Arc::new(stop)).clone()))
+        let stop_error = Error::Stream("the stream was closed, or its `save` was cancelled".into());
+        let (operation, stop) = spawn_stoppable(consumer, is_replaced, stop_error)?;
+        Ok((operation, self.stop_consumer.get_or_init(|| stop).clone()))
     }
 }
 
@@ -210,8 +192,7 @@ impl ByteStream {
         let is_replaced = ReplacementFlag::default();
         let save = save_stream(self.take_inner()?, path, sync, is_replaced.clone());
         let (operation, stop) = self.spawn_consumer(save, is_replaced.clone())?;
-        let operation = PyClassInitializer::from(operation.on_cancellation(move || stop()));
-        Py::new(py, operation.add_subclass(Save(ProcessLocal::new(is_replaced))))
+        Save::create(py, operation.on_cancellation(move || stop()), is_replaced)
     }
 
     /// Returns a handle that tells where the stream's time went. Call it before the stream is sent or saved.

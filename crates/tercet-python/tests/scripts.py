@@ -1,8 +1,17 @@
-"""Runs test code in a process of its own."""
+"""Runs test code, or a Rust program, in a process of its own."""
 
+import json
 import subprocess
 import sys
 import textwrap
+from pathlib import Path
+
+
+def build_executable(package: str) -> str:
+    """Builds a package of the Rust workspace, and returns the path of its executable."""
+    command = ["cargo", "build", "--package", package, "--message-format", "json-render-diagnostics"]
+    messages = map(json.loads, subprocess.check_output(command, cwd=Path(__file__).parents[3]).splitlines())
+    return next(message["executable"] for message in messages if message.get("executable"))
 
 
 def run_script(body: str) -> subprocess.CompletedProcess[str]:

@@ -3,7 +3,6 @@
 import asyncio
 import hashlib
 import itertools
-import json
 import os
 import random
 import subprocess
@@ -15,19 +14,18 @@ from pathlib import Path
 import pytest
 
 import tercet
+from scripts import build_executable
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 
 
 @pytest.fixture(scope="session")
-def build_executable() -> str:
-    command = ["cargo", "build", "--package", "tercet-build", "--message-format", "json-render-diagnostics"]
-    messages = map(json.loads, subprocess.check_output(command, cwd=PACKAGE_DIRECTORY.parents[1]).splitlines())
-    return next(message["executable"] for message in messages if message.get("executable"))
+def executable() -> str:
+    return build_executable("tercet-build")
 
 
 @pytest.fixture
-def cluster_uris(build_executable: str, tmp_path: Path) -> Iterator[list[str]]:
+def cluster_uris(executable: str, tmp_path: Path) -> Iterator[list[str]]:
     """Starts two Rust shards, the Python worker and a Rust scheduler. Yields the scheduler's and the shards' URIs."""
     with ExitStack() as stack:
 
@@ -38,9 +36,9 @@ def cluster_uris(build_executable: str, tmp_path: Path) -> Iterator[list[str]]:
 
         shard_files = ["shard0/node.uri", "shard1/node.uri"]
         for file in shard_files:
-            start_process(build_executable, "shard", Path(file).parent)
+            start_process(executable, "shard", Path(file).parent)
         start_process(sys.executable, PACKAGE_DIRECTORY / "examples/grid_worker.py", "worker.uri")
-        start_process(build_executable, "scheduler", "scheduler", "--workers", "worker.uri", "--shards", *shard_files)
+        start_process(executable, "scheduler", "scheduler", "--workers", "worker.uri", "--shards", *shard_files)
         yield [tercet.load_uri(tmp_path / file) for file in ["scheduler/node.uri", *shard_files]]
 
 

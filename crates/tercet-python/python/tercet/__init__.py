@@ -12,6 +12,8 @@ Whatever takes time returns an `Operation`. In asyncio code, await it; elsewhere
 from tercet import _save  # noqa: F401 (native code must not run an import, whose lock a forked child could inherit)
 from tercet._errors import (
     ApplicationError,
+    BlobError,
+    BlobUnavailableError,
     BrokenReferenceError,
     CallError,
     ForkedProcessError,
@@ -27,6 +29,10 @@ from tercet._interceptors import Interceptor, set_interceptors
 from tercet._interface import method
 from tercet._messages import MessageStream
 from tercet._native import (
+    BlobConfig,
+    BlobDescription,
+    BlobFetch,
+    BlobProgress,
     ByteStream,
     ByteWriter,
     Call,
@@ -46,6 +52,12 @@ from tercet._node import Node
 
 __all__ = [
     "ApplicationError",
+    "BlobConfig",
+    "BlobDescription",
+    "BlobError",
+    "BlobFetch",
+    "BlobProgress",
+    "BlobUnavailableError",
     "BrokenReferenceError",
     "ByteStream",
     "ByteWriter",

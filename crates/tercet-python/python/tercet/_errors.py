@@ -27,6 +27,14 @@ class StreamError(TercetError, OSError):
     """A byte stream or message stream failed before its end."""
 
 
+class BlobError(TercetError):
+    """A blob was refused or invalid, or its fetch was cancelled. The destination is unchanged."""
+
+
+class BlobUnavailableError(BlobError):
+    """A blob's host was lost or refused a call. The next `save` to the same path continues where this one stopped."""
+
+
 class ForkedProcessError(TercetError, RuntimeError):
     """A forked child used a node, reference, call or stream of its parent."""
 

@@ -11,7 +11,7 @@ from typing import Any, Self
 from tercet._dispatch import Dispatcher
 from tercet._handlers import HostedObject
 from tercet._logging import start_log_thread
-from tercet._native import NativeNode, NodeKey, Operation, Reconnecting, Reference
+from tercet._native import BlobConfig, BlobFetch, NativeNode, NodeKey, Operation, Reconnecting, Reference
 from tercet._thread_pool import ThreadPool
 
 _DEFAULT_THREAD_COUNT = 64
@@ -32,6 +32,7 @@ class Node:
             for methods that have waited 1 s for peers, up to 1,024 in all.
         name: The node's name in logs and `tercet top`.
         allowed_peers: IDs of the only nodes with which this one has sessions, whichever dials. Default: any node.
+        blob_config: The node's location, upload limit and other settings for blobs.
     """
 
     def __init__(
@@ -44,13 +45,14 @@ class Node:
         max_handler_threads: int | None = None,
         name: str | None = None,
         allowed_peers: Iterable[str] | None = None,
+        blob_config: BlobConfig | None = None,
     ) -> None:
         start_log_thread()
         if max_handler_threads is None:
             self._executor = ThreadPool(_DEFAULT_THREAD_COUNT, replaces_stalled_threads=True)
         else:
             self._executor = ThreadPool(max_handler_threads)
-        self._node = NativeNode(listen, advertise, key, config, name, allowed_peers)
+        self._node = NativeNode(listen, advertise, key, config, name, allowed_peers, blob_config)
         self._dispatcher: Dispatcher | None = None
         self._dispatcher_lock = threading.Lock()
 
@@ -103,6 +105,39 @@ class Node:
     def redeem(self, certificate: str) -> Reference:
         """Presents a certificate that names this node. The reference is usable at once; `ready` reports the outcome."""
         return self._node.redeem(certificate)
+
+    def host_blob(self, source: str | os.PathLike[str] | bytes) -> Operation[Reference]:
+        """Hashes a regular file or `bytes`, and hosts them as a blob until every reference to it is released.
+
+        The file stays open, so it may be renamed or removed. Dropping the operation stops the hashing.
+        """
+        return self._node.host_blob(source)
+
+    def fetch_blob(
+        self,
+        blob: Reference | str,
+        *,
+        expected_hash: str | None = None,
+        max_length: int | None = None,
+        reconnect_timeout: float | None = None,
+    ) -> BlobFetch:
+        """Prepares a fetch, which its `save` or `read_all` starts. The node serves what it has to other recipients.
+
+        Args:
+            blob: A reference that this node holds, or a URI. A fetch from a URI survives a restart of the host.
+            expected_hash: The BLAKE3 hash in hexadecimal. Default: the hash that the host announces.
+            max_length: The most bytes to accept. Default: 1 GiB for `read_all`, and the free space for `save`.
+            reconnect_timeout: Seconds for which a fetch from a URI tries to reach a lost host. Default: 60.
+        """
+        return self._node.fetch_blob(blob, expected_hash, max_length, reconnect_timeout)
+
+    def stop_serving_blobs(self) -> None:
+        """Stops serving the blobs that have been fetched completely, which releases their files and memory."""
+        self._node.stop_serving_blobs()
+
+    def get_blob_statistics(self) -> dict[str, Any]:
+        """Returns the counters of all hosted and fetched blobs."""
+        return self._node.get_blob_statistics()
 
     def get_statistics(self) -> dict[str, Any]:
         """Returns the node's counters and gauges."""

@@ -38,12 +38,12 @@ class _Cancellation:
             self._task.cancel(self._message)
 
 
-def await_save(save: Save, awaiter: Iterator[asyncio.Future[None]]) -> Generator[Any, None, int]:
+def await_save(save: Save, awaiter: Iterator[asyncio.Future[None]]) -> Generator[Any, None, Any]:
     while True:
         try:
             wakeup = next(awaiter)
         except StopIteration as stop:
-            return cast(int, stop.value)
+            return stop.value
         try:
             yield prepare_wakeup(save, wakeup)
         except BaseException:
@@ -75,7 +75,7 @@ def _cancel_wakeup(
     return True
 
 
-def _is_task_done(save: Save, task_reference: weakref.ref[asyncio.Task[int]]) -> bool:
+def _is_task_done(save: Save, task_reference: weakref.ref[asyncio.Task[Any]]) -> bool:
     """Replaces `Task.done`. For a cancelled `wait_for`, it stops `save`, or makes `Task.result` block for it."""
     task, error = task_reference(), sys.exception()
     assert task is not None
