@@ -1,0 +1,50 @@
+# A host that has more new peers than CPU time
+
+**Conclusion.** A busy host lists the peers that its queue has no room for, and invites the next one whenever a handshake starts. Reserved times were
+tried first, and failed whenever the host was slower during the stampede than afterwards.
+
+## Problem
+
+50,000 unknown workers reach a one-core shard within a second. X25519 alone takes 5.1 s, and `handoff_timeout` is 10 s. The queue holds 8,192. At
+746687a every other worker got the same delay, of at most 2.5 s, so most returned to a full queue, and 11,000 failed. Resumptions were handled as
+they were read, so the socket dropped those that the host could not keep up with.
+
+## Options
+
+| Option | State for each peer | Result |
+|---|---|---|
+| Queue every first message | 0.7 to 9 KB | Not built. The host would compute handshakes for peers that gave up seconds ago, and under sustained overload for no others. |
+| A reserved time without state | None | Not built. A host cannot tell a copy from a new peer, so each copy takes another time. Release 0.3.0 returns after 2.5 s whatever it is told, and would take three. |
+| A reserved time, recorded | 25 bytes | Built, in the commit "Reserve a time for each initiator that a busy host defers" |
+| **A list, and invitations** | 170 bytes | Replaced it, in "Invite deferred initiators when a busy host has room" |
+
+Single runs on a shared machine, whose speed varied by 20%:
+
+| 50,000 peers, one core | Failed | p99, s | Shard µs a peer | Shard busy |
+|---|---|---|---|---|
+| Reserved times, first run | 0 | 6.7 | 155 | 100% |
+| Reserved times, another run | 14,621 | 10.3 | 159 | 71% |
+| Reserved times, workers of 746687a | 10,530 | 9.8 | 183 | 83% |
+| Reserved times, 70% returning peers | 0 | 9.0 | 137 | 68% |
+| Invitations, two runs | 0 | 7.4, 8.4 | 167, 185 | 99% |
+| Invitations, workers of 746687a | 0 | 9.0 | 198 | 98% |
+| Invitations, a socket buffer of 208 KiB | 0 | 8.8 | 192 | 99% |
+| Invitations, returning peers | 0 | 4.3 | 107 | 100% |
+
+**The wrong guess** was that a host can measure its speed. It hands out all times in the first second, while deferrals take half of its core and other
+processes are busiest. The estimate discounted the deferrals and erred low by design. Even so, it was too high in three of five runs, and an initiator that sleeps
+cannot be told so. An invitation needs no estimate.
+
+## Design
+
+- An invitation is a `Retry` with a delay of zero, so the wire has not changed, and release 0.3.0 follows it.
+- Each start of a handshake invites one peer of its class while fewer than 256 are queued. That covers a round trip, and is served before anyone retransmits.
+- A timer replaces the invitations that were ignored. A peer that has given up costs one datagram.
+- New peers pass the list only while the queue is under half of that length. So if the listed ones have all given up, fresh ones get the core.
+- The first `Retry` still has a delay, in case the invitation is lost or the peer has no datagrams. It may now err high.
+- 32 resumptions in an iteration are answered at once, and the others use the same queue. A deferral does not consume the ticket.
+
+The simulator found three faults in the first version. An invitation with the clock reading of the previous `Retry` was taken for a replay, so 2% of the peers slept until
+their timeout had nearly passed. A peer whose dial overtook its datagram got no invitation. And queued peers of a slow host dialled it, because the estimate of the
+queue's delay assumed 200 µs for a handshake; it now uses the age of the first entry too. On real processes, an invited resumption that was answered at once
+invited no successor, and the host was idle for a quarter of the time.
