@@ -3,6 +3,7 @@
 use std::marker::PhantomData;
 use std::mem;
 use std::pin::Pin;
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{self, Poll, ready};
@@ -16,7 +17,7 @@ use crate::attempt::AttemptShare;
 use crate::context::{CallLifetime, NestedCall};
 use crate::driver::CallTimer;
 use crate::payload::{Encoded, Received};
-use crate::prerequisites::CallScope;
+use crate::prerequisites::{CallScope, PipelineFailure};
 use crate::telemetry::Observation;
 use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, Remote, Timings, UnknownReason};
 
@@ -129,9 +130,14 @@ impl<T> Call<T> {
     }
 
     pub(crate) fn pipelined_reference(&self) -> Reference {
-        let UntypedCall { node, pipelined, is_pipelined, .. } = &self.inner;
-        is_pipelined.store(true, Relaxed);
-        pipelined.clone().unwrap_or_else(|| Reference::new_broken(node, ReferenceError::PipelineFailed))
+        let UntypedCall { node, pipelined, own_failure, target_failure, parent, .. } = &self.inner;
+        let reference =
+            pipelined.clone().unwrap_or_else(|| Reference::new_broken(node, ReferenceError::PipelineFailed));
+        let own_failure = parent.is_some().then(|| own_failure.get_or_init(PipelineFailure::default));
+        match own_failure.or(target_failure.as_ref()) {
+            Some(failure) => reference.with_options(|options| options.pipeline_failure = Some(failure.clone())),
+            None => reference,
+        }
     }
 }
 
@@ -190,8 +196,9 @@ struct UntypedCall {
     node: Node,
     stage: Stage,
     pipelined: Option<Reference>,
-    /// Whether the program has taken `pipelined`.
-    is_pipelined: AtomicBool,
+    /// Set once the program has taken `pipelined`, if it has a parent.
+    own_failure: OnceLock<PipelineFailure>,
+    target_failure: Option<PipelineFailure>,
     parent: Option<CallLifetime>,
     /// Present if it has a parent.
     scope: Option<CallScope>,
@@ -235,13 +242,14 @@ impl Refusal {
 impl UntypedCall {
     fn start(target: &Reference, method: Method, arguments: Result<Encoded, String>) -> Self {
         let parent = target.options().parent.clone();
-        let (node, is_pipelined) = (target.node().clone(), false.into());
+        let node = target.node().clone();
         let observation = Observation::for_call(&node, &method, &target.options().metadata);
         let mut call = Self {
             node,
             stage: Stage::Ended,
             pipelined: None,
-            is_pipelined,
+            own_failure: OnceLock::new(),
+            target_failure: target.options().pipeline_failure.clone(),
             parent,
             scope: None,
             observation,
@@ -367,6 +375,14 @@ impl UntypedCall {
         reply: Result<Received, CallError>,
         decode: impl FnOnce(Received) -> Result<T, String>,
     ) -> Result<T, CallError> {
+        if let Some(failure) = &self.target_failure
+            && let Err(
+                CallError::NotExecuted(RejectReason::BrokenReference(error))
+                | CallError::OutcomeUnknown(UnknownReason::BrokenReference(error)),
+            ) = &reply
+        {
+            failure.record_error(error);
+        }
         let is_err = self.observation.is_some() && reply.as_ref().is_ok_and(Received::is_err);
         if let (Some(observation), Ok(reply)) = (&self.observation, &reply) {
             reply.observe_attachments(observation.trace());
@@ -384,10 +400,10 @@ impl UntypedCall {
     fn register_prerequisite(&self, create: impl FnOnce() -> Option<Prerequisite>) {
         if let (Some(parent), Some(scope)) = (&self.parent, self.scope)
             && !self.cancels_on_drop
-            && self.is_pipelined.load(Relaxed)
+            && let Some(failure) = self.own_failure.get()
             && let Some(prerequisite) = create()
         {
-            parent.lock_prerequisites().insert(self.node.shared(), scope, prerequisite);
+            parent.lock_prerequisites().insert(self.node.shared(), scope, prerequisite, failure.clone());
         }
     }
 
@@ -411,7 +427,7 @@ impl UntypedCall {
                         // The pipelined reference needs the call, so its cancellation waits for that of the parent.
                         (None, Some(_))
                             if !self.cancels_on_drop
-                                && self.is_pipelined.load(Relaxed)
+                                && self.own_failure.get().is_some()
                                 && let Some(nested) = state.calls.find_nested(id) =>
                         {
                             nested.is_dropped = true;

@@ -1,9 +1,11 @@
 //! The pipelined calls that a handler has dropped, on which its later calls on the same references depend.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use rustc_hash::FxHashMap;
-use tercet_proto::{Prerequisite, ReferenceId};
+use tercet_proto::{Prerequisite, ReferenceError, ReferenceId};
 
 use crate::shared::Shared;
 
@@ -18,8 +20,31 @@ pub(crate) struct PrerequisiteTable {
 struct Entry {
     /// Keeps the address in the key from being reused.
     _partition: Weak<Shared>,
-    /// Each with the `insertion_count` before its insertion.
-    prerequisites: Vec<(u64, Prerequisite)>,
+    calls: Vec<DroppedCall>,
+}
+
+struct DroppedCall {
+    /// That of the table before this insertion.
+    insertion_count: u64,
+    prerequisite: Prerequisite,
+    failure: PipelineFailure,
+}
+
+impl DroppedCall {
+    fn is_required(&self) -> bool {
+        !self.prerequisite.is_satisfied() && !self.failure.0.load(Relaxed)
+    }
+}
+
+/// Whether the program has learnt from a pipelined reference that its call has failed. Later calls then proceed without it.
+#[derive(Clone, Default)]
+pub(crate) struct PipelineFailure(Arc<AtomicBool>);
+
+impl PipelineFailure {
+    /// Records an `error` of the pipelined reference that is returned to the program.
+    pub fn record_error(&self, error: &ReferenceError) {
+        self.0.fetch_or(*error == ReferenceError::PipelineFailed, Relaxed);
+    }
 }
 
 /// What a nested call needs to become a prerequisite.
@@ -37,21 +62,27 @@ impl PrerequisiteTable {
         let Some(entry) = self.entries.get_mut(&(Arc::as_ptr(partition).addr(), reference)) else {
             return (scope, Vec::new());
         };
-        entry.prerequisites.retain(|(_, prerequisite)| !prerequisite.is_satisfied());
-        (scope, entry.prerequisites.iter().map(|(_, prerequisite)| prerequisite.clone()).collect())
+        entry.calls.retain(DroppedCall::is_required);
+        (scope, entry.calls.iter().map(|call| call.prerequisite.clone()).collect())
     }
 
     /// Adds the `prerequisite` of the call with `scope`. It replaces those on which that call depends itself.
-    pub fn insert(&mut self, partition: &Arc<Shared>, scope: CallScope, prerequisite: Prerequisite) {
+    pub fn insert(
+        &mut self,
+        partition: &Arc<Shared>,
+        scope: CallScope,
+        prerequisite: Prerequisite,
+        failure: PipelineFailure,
+    ) {
         // A handler can use any number of references.
         if self.entries.len() == self.entries.capacity() {
-            self.entries.retain(|_, entry| entry.prerequisites.iter().any(|(_, earlier)| !earlier.is_satisfied()));
+            self.entries.retain(|_, entry| entry.calls.iter().any(DroppedCall::is_required));
         }
-        let create_entry = || Entry { _partition: Arc::downgrade(partition), prerequisites: Vec::new() };
+        let create_entry = || Entry { _partition: Arc::downgrade(partition), calls: Vec::new() };
         let entry = self.entries.entry((Arc::as_ptr(partition).addr(), scope.reference)).or_insert_with(create_entry);
-        let implied_count = entry.prerequisites.partition_point(|&(count, _)| count < scope.insertion_count);
-        entry.prerequisites.drain(..implied_count);
-        entry.prerequisites.push((self.insertion_count, prerequisite));
+        let implied_count = entry.calls.partition_point(|call| call.insertion_count < scope.insertion_count);
+        entry.calls.drain(..implied_count);
+        entry.calls.push(DroppedCall { insertion_count: self.insertion_count, prerequisite, failure });
         self.insertion_count += 1;
     }
 }

@@ -36,6 +36,8 @@ pub(crate) struct ReferenceOptions {
     pub timeout: Option<Duration>,
     pub parent: Option<CallLifetime>,
     pub attempt: Weak<Attempt>,
+    /// Present if it is the pipelined reference of a nested call, or derives from one.
+    pub pipeline_failure: Option<crate::prerequisites::PipelineFailure>,
     pub metadata: Metadata,
     pub grant: Grant,
     /// Present if `grant` names a method that the interface lacks.

@@ -41,7 +41,13 @@ pub trait Remote: Clone + Send + Sync + 'static {
         if reference.inspect(|handle| handle.poll_ready()).is_pending() {
             reference.node().shared().update(|state| state.endpoint.reference(reference.id()).activate());
         }
-        reference.wait_until(|handle| handle.poll_ready())
+        async move {
+            let result = reference.wait_until(|handle| handle.poll_ready()).await;
+            if let (Err(error), Some(failure)) = (&result, &reference.options().pipeline_failure) {
+                failure.record_error(error);
+            }
+            result
+        }
     }
 
     /// Waits until the reference breaks, and returns the cause. A broken reference never recovers.
@@ -146,7 +152,8 @@ pub trait Remote: Clone + Send + Sync + 'static {
     ///
     /// Dropping such a call cancels it, and later calls and gifts proceed if it is not executed. A call that was
     /// [pipelined](crate::Call::pipeline) continues after its drop. If that one is not executed, neither are the later
-    /// calls and gifts with the same context on the same reference; those of other handlers proceed. See
+    /// calls and gifts with the same context on the same reference, until the pipelined reference has
+    /// returned [`ReferenceError::PipelineFailed`]. Those of other handlers proceed. See
     /// [`NestedCallError`](crate::NestedCallError) for an example.
     #[must_use = "only calls on the returned reference have the context"]
     fn with_context(&self, context: &Context) -> Self {

@@ -13,6 +13,9 @@
   other handlers' calls behind them, and lets their gifts time out. Expiring the later calls before the `Decide` fails if the host has
   already been allowed to skip the call.
 - **Wrong guess:** One prerequisite for each call, as a chain. Two calls in one expression are dropped together, and neither depends on the other.
+- **Found by an independent test:** A handler that had read the error from the pipelined reference could never fall back to another call. That error now ends the
+  dependency. A call that is still unsent is refused by its holder, since a host of 0.3.0 ignores prerequisites.
+- **No feature bit:** With one, a holder could keep dependent calls from a host of 0.3.0 until the answer. That has the costs of the rejected option, during every upgrade.
 - **Cost:** One byte in each call.
 - **Tests:** `rpc/tests/prerequisites.rs`, and in `tests/api/deadlines.rs` `dropped_nested_call_that_was_pipelined_is_not_skipped` and
   `dropped_nested_call_that_was_pipelined_stops_only_the_later_calls_of_its_handler`.

@@ -8,3 +8,6 @@
 waits for its unsent calls, it has the credit of an open one, within the same half of the session's credit as before.
 
 **Test.** `confirm_an_onward_gift_behind_large_calls_on_a_reference_that_has_not_opened`.
+
+**Limit (K55).** An independent test showed the same timeout behind 12 MB, as on an open reference behind a slow call. A confirmed gift must not depend on its giver, so
+the host must hold every earlier call. A larger credit moves that limit, and lets one blocked reference stop the others of its session.

@@ -9,7 +9,7 @@ shutdown counts the calls as interrupted.
 **Cause.** `create_offers` offers no reference to an ended session, so the promise is discarded.
 
 **Fix.** The first reference of the result resolves the promise, in whichever partition it is held. The session's end would also have
-cancelled `open`, which may then return an incomplete object. So a call without streams on whose promise calls are queued is not cancelled
+cancelled `open`, which may then return an incomplete object. So a call whose streams have all arrived, and on whose promise calls are queued, is not cancelled
 until its deadline, and gets one of 100 s if it has none.
 
 The unit test passed then, but real processes still lost the writes: a node that shuts down released both references first, which discards

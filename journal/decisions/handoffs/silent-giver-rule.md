@@ -10,6 +10,9 @@ Each wrong guess had gained a rule. A handler that wrote to the stream of a deta
 | Fail every stream of the session | Not built. It loses complete uploads of other tasks in silence, which `keep_the_detached_upload_of_another_task_to_a_silent_giver` shows, and the streams of queued calls. |
 | Fail each stream for which the application waits | Chosen. The stream table already knows that. A stream that nobody waits for cannot hold up a handler. |
 
+The first version also failed the streams of bytes and files, for which only the driver's own task waits. An independent test lost a detached upload of
+100 MB that way, during a pause of 7 s. The driver now marks such sources.
+
 A scan every 625 ms ends the existing waits. A new call or stream wait ends at once, so 60 queued handlers take under 6 s together.
 
 | | Before | After |

@@ -237,6 +237,11 @@ impl<T: 'static> Streams<T> {
         self.channels.as_ref().map_or(0, |channels| channels.owners.len())
     }
 
+    /// Whether the end of the session would truncate the incoming stream `id`.
+    pub fn is_arriving(&mut self, context: &StreamContext, id: StreamId) -> bool {
+        matches!(self.find(context, id), Some((channels, Recv(channel))) if channels.recv.is_arriving(channel))
+    }
+
     /// Returns the time from which the timeout of an open channel counts, which is now while it waits for memory.
     pub fn find_timeout_start(&mut self, context: &StreamContext, id: StreamId) -> Option<Time> {
         let ((channels, key), now) = (self.find(context, id)?, context.link.now());

@@ -29,6 +29,8 @@ struct Handle {
     is_watched: bool,
     /// Its source keeps all of its bytes in memory, for this stream alone.
     is_buffered: bool,
+    /// Its source runs no code of the application, so no handler can wait for it.
+    is_self_contained: bool,
 }
 
 enum State {
@@ -59,6 +61,7 @@ impl StreamTable {
             timings: Timings::default(),
             is_watched: false,
             is_buffered: false,
+            is_self_contained: false,
         })
     }
 
@@ -210,8 +213,19 @@ impl StreamTable {
         Poll::Pending
     }
 
-    pub fn is_waiting(&self, id: StreamId) -> bool {
-        self.handles.get(id).is_some_and(|handle| handle.application == Application::Waiting)
+    pub(super) fn is_waiting(&self, id: StreamId) -> bool {
+        self.handles[id].application == Application::Waiting
+    }
+
+    pub fn mark_self_contained(&mut self, id: StreamId) {
+        self.handles[id].is_self_contained = true;
+    }
+
+    /// Whether the application's own code may be waiting for the stream.
+    pub fn is_awaited(&self, id: StreamId) -> bool {
+        self.handles
+            .get(id)
+            .is_some_and(|handle| handle.application == Application::Waiting && !handle.is_self_contained)
     }
 
     /// Returns whether the application was waiting.

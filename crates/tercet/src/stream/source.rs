@@ -72,6 +72,11 @@ impl Source {
         if matches!(self.get_producer(), Self::Bytes(bytes) if bytes.is_unique()) {
             endpoint.stream(id).mark_buffered();
         }
+        match self.get_producer() {
+            Self::Bytes(_) => endpoint.stream(id).mark_self_contained(),
+            Self::File(reader) if reader.is_regular() => endpoint.stream(id).mark_self_contained(),
+            _ => {}
+        }
         id
     }
 

@@ -138,6 +138,17 @@ trait Relay {
         [early_call.is_ok(), late_call.is_ok(), gift.is_ok(), target.append(3).await.is_ok()]
     }
 
+    /// Returns the result of a call after the pipelined reference has reported the refusal of its dropped call.
+    async fn fall_back(&self, context: Context, target: ServiceRef, awaits_ready: bool) -> Option<usize> {
+        let nested = target.with_context(&context);
+        let pipelined = nested.as_reference().call_dynamic_pipelined("unknown", Value::Map(Vec::new())).1;
+        match awaits_ready {
+            true => _ = pipelined.ready().await.unwrap_err(),
+            false => _ = pipelined.cast::<ServiceRef>().append(1).await.unwrap_err(),
+        }
+        nested.append(2).await.ok()
+    }
+
     /// Never waits. Logs whether it has seen its cancellation within 20 s.
     async fn block_until_cancelled(&self, context: Context, log: ServiceRef) {
         let start = Instant::now();
@@ -412,5 +423,13 @@ async fn dropped_nested_call_that_was_pipelined_stops_only_the_later_calls_of_it
     for (refused_index, expected) in [(0, failed), (1, failed), (2, [true; 4])] {
         let outcomes = relay.drop_pipelines(host.service.clone(), refused_index).await;
         assert_eq!(outcomes, Ok(expected), "refused_index = {refused_index}");
+    }
+}
+
+#[tokio::test]
+async fn nested_calls_proceed_once_the_pipelined_reference_has_reported_its_failure() {
+    for awaits_ready in [false, true] {
+        let (client, host) = start_pair().await;
+        assert_eq!(RelayRef::new(&client, ()).fall_back(host.service, awaits_ready).await, Ok(Some(1)));
     }
 }

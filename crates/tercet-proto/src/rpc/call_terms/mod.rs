@@ -147,6 +147,11 @@ impl CallTerms {
         self.transfer = self.transfer.max(Transfer::Payload);
     }
 
+    /// At the host: the streams have all arrived and the caller is gone, so the timeout becomes a deadline.
+    pub fn record_end_of_streams(&mut self) {
+        self.transfer = Transfer::None;
+    }
+
     /// At the host: the caller's advance decision to skip the call does not apply.
     pub fn require_decision(&mut self) {
         if self.caller_state == CallerState::Awaiting {

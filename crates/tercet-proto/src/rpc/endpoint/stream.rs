@@ -60,6 +60,11 @@ impl StreamHandle<'_> {
         }
     }
 
+    /// Declares that the source runs no code of the application, so that no handler can wait for the stream.
+    pub fn mark_self_contained(&mut self) {
+        self.partition.tables.streams.mark_self_contained(self.id);
+    }
+
     /// Returns the next bytes, or `None` after the last one.
     pub fn read(&mut self) -> Poll<Result<Option<Bytes>, StreamError>> {
         self.partition.update_stream(self.id, |streams, context| streams.read(context, self.id))

@@ -100,6 +100,11 @@ impl Call {
         self.content.as_ref().map_or(&[], |content| &content.gifts)
     }
 
+    #[inline]
+    pub fn lacks_prerequisite(&self) -> bool {
+        self.content.as_ref().is_some_and(|content| content.prerequisites.iter().any(Prerequisite::is_dropped))
+    }
+
     pub fn is_listed(&self) -> bool {
         !matches!(self.delivery, Delivery::Answered | Delivery::Ended)
     }

@@ -54,6 +54,8 @@ pub(in crate::rpc) enum Schedule {
     Suspended,
     /// It runs in spite of the throttle, because a confirmed gift waits for it.
     Forced,
+    /// It runs in spite of the throttle, because a detached call of its silent caller waits for it.
+    Flushed,
 }
 
 /// Present if a call has streams, through which its handler can wait for the caller.
@@ -308,6 +310,13 @@ impl CallQueue {
 
     pub fn find_queued(&mut self, position: Position) -> Option<&mut QueuedCall> {
         self.find_queued_index(position).map(|index| &mut self.calls.queued[index])
+    }
+
+    pub fn find_call(&mut self, position: Position) -> Option<&mut IncomingCall> {
+        match self.find_queued_index(position) {
+            Some(index) => Some(&mut self.calls.queued[index].call),
+            None => self.find_running(position),
+        }
     }
 
     pub fn find_running(&mut self, position: Position) -> Option<&mut IncomingCall> {

@@ -64,7 +64,7 @@ impl Dispatcher {
     #[inline]
     pub fn is_runnable(&self, table: &Exports) -> bool {
         if self.throttle.stalled_since.is_some() {
-            self.throttle.has_forced()
+            self.throttle.has_forced(table)
         } else {
             table.has_ready() && self.find_deferral_end(table).is_none()
         }

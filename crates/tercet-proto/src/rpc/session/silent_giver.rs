@@ -37,7 +37,7 @@ pub(in crate::rpc) fn find_interruption(context: &Context) -> Option<Duration> {
 #[inline]
 pub(in crate::rpc) fn interrupt_stream(context: &mut Context, id: StreamId) {
     if let Some(timeout) = find_interruption(context)
-        && context.tables.streams.is_waiting(id)
+        && context.tables.streams.is_awaited(id)
     {
         context.fail_stream(id, StreamError::Timeout { timeout });
     }
@@ -86,7 +86,7 @@ fn end_waits(context: &mut Context, timeout: Duration) {
         context.tables.end_capacity_wait(id);
     }
     let is_awaited = |&(id, owner): &(StreamId, &StreamOwner)| {
-        matches!(owner, StreamOwner::Result(..)) || context.tables.streams.is_waiting(id)
+        matches!(owner, StreamOwner::Result(..)) || context.tables.streams.is_awaited(id)
     };
     for id in context.streams.iter().filter(is_awaited).map(|(id, _)| id).collect::<Vec<_>>() {
         context.fail_stream(id, StreamError::Timeout { timeout });

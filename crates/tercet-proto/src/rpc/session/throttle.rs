@@ -5,15 +5,13 @@
 //!
 //! Once the gift of another session has waited for [`MAX_GIFT_DELAY`], the calls before it have twice both limits, as that
 //! session has limits of its own. If no reply has been acknowledged for as long, they start whatever their results take.
-//!
-//! Only its caller can let a detached call pass one that has expired. So if that caller is silent, the calls start in time,
-//! and their results are discarded.
 
 use std::collections::VecDeque;
 use std::task::Poll;
 use std::time::Duration;
 
 use super::call_queue::Schedule;
+use super::silent_caller::FlushPlan;
 use super::silent_giver::interrupt_handlers;
 use super::{Context, Exports};
 use crate::config::KIB;
@@ -35,8 +33,6 @@ pub(in crate::rpc) struct Throttle {
     pub is_congested: bool,
     /// Since when calls have waited without any of them proceeding.
     pub stalled_since: Option<Time>,
-    /// The time of `Backlog::flush_at` has come, so results do not count.
-    pub is_flushing: bool,
     backlog: LazyBox<Backlog>,
     /// Present from when gifts wait in a session without room, until none waits.
     delay: Option<Box<GiftDelay>>,
@@ -47,12 +43,12 @@ pub(in crate::rpc) struct Throttle {
 struct Backlog {
     large_methods: VecDeque<MethodName>,
     suspended: VecDeque<CallName>,
-    /// While the session is congested and its peer suspect: when its calls must start for the sake of a detached one.
-    flush_at: Option<Time>,
+    /// Present while the session is congested and its peer suspect.
+    flush_plan: Option<FlushPlan>,
 }
 
 impl Empty for Backlog {
-    const EMPTY: &'static Self = &Self { large_methods: VecDeque::new(), suspended: VecDeque::new(), flush_at: None };
+    const EMPTY: &'static Self = &Self { large_methods: VecDeque::new(), suspended: VecDeque::new(), flush_plan: None };
 }
 
 struct GiftDelay {
@@ -62,18 +58,15 @@ struct GiftDelay {
 }
 
 impl Throttle {
-    pub fn has_forced(&self) -> bool {
-        self.delay.as_ref().is_some_and(|delay| !delay.forced.is_empty())
+    pub fn has_forced(&self, table: &Exports) -> bool {
+        self.delay.as_ref().is_some_and(|delay| !delay.forced.is_empty()) || self.find_flushed(table).is_some()
     }
 
     /// Returns whether a call can start.
     #[inline]
     pub fn update(&mut self, context: &Context, table: &Exports) -> bool {
         self.is_congested = check_reply_memory(context, 1).is_err();
-        if self.is_congested || self.backlog.flush_at.is_some() {
-            self.update_flush(context, table);
-        }
-        let has_room = (!self.is_congested || self.is_flushing)
+        let has_room = !self.is_congested
             && (context.config().max_concurrent_calls_per_peer > table.usage().running_count as usize
                 || context.is_loopback());
         self.stalled_since = if has_room { None } else { self.stalled_since.or(Some(context.now())) };
@@ -90,6 +83,9 @@ impl Throttle {
 
     /// Returns an export that may start a call although the session has no room.
     pub fn pop_forced(&mut self, context: &Context, table: &Exports) -> Option<(ReferenceNumber, Schedule)> {
+        if let Some(number) = self.find_flushed(table) {
+            return Some((number, Schedule::Flushed));
+        }
         let Some(schedule) = self.select_forced_schedule(context, table) else {
             self.delay.as_mut()?.forced.clear();
             return None;
@@ -128,6 +124,9 @@ impl Throttle {
     #[inline]
     pub fn advance(&mut self, context: &mut Context, table: &mut Exports) -> Time {
         let has_room = self.update(context, table);
+        if self.is_congested || self.backlog.flush_plan.is_some() {
+            self.advance_flush(context, table);
+        }
         // Each resumed handler may add a large reply, so each change of the session resumes only one.
         if !self.backlog.suspended.is_empty()
             && !self.suspends_handlers(context)
@@ -154,18 +153,17 @@ impl Throttle {
         deadline.min(interrupt_handlers(context, table))
     }
 
-    /// The calls start once the peer's port is closed, or its silence has used half of the time that they had left.
     #[cold]
-    fn update_flush(&mut self, context: &Context, table: &Exports) {
-        if !self.is_congested || !context.link.is_suspect() {
-            (self.backlog.flush_at, self.is_flushing) = (None, false);
-            return;
+    fn advance_flush(&mut self, context: &Context, table: &Exports) {
+        if self.is_congested && context.link.is_suspect() {
+            self.backlog.flush_plan.get_or_insert_with(|| FlushPlan::new(context, table)).advance(context, table);
+        } else if self.backlog.flush_plan.is_some() {
+            self.backlog.flush_plan = None;
         }
-        let flush_at = *self.backlog.flush_at.get_or_insert_with(|| {
-            let (silent_since, deadline) = (context.link.last_arrival(), table.find_first_critical_deadline());
-            deadline.map_or(Time::MAX, |deadline| silent_since + (deadline - silent_since) / 2)
-        });
-        self.is_flushing = flush_at <= context.now() || (flush_at < Time::MAX && context.link.is_peer_port_closed());
+    }
+
+    fn find_flushed(&self, table: &Exports) -> Option<ReferenceNumber> {
+        self.backlog.flush_plan.as_ref()?.find_ready(table)
     }
 
     /// Prefers a call that a gift waits for.

@@ -593,15 +593,23 @@ fn return_the_error_of_a_call_that_a_silent_giver_or_closed_port_has_ended_befor
 
 #[test]
 fn keep_the_detached_upload_of_another_task_to_a_silent_giver() {
-    let (mut network, callback) = obtain_callback_of_silent_giver();
-    let call = create_stream_call(&mut network.endpoints[HOST]);
-    let stream = call.message.streams[0];
-    let (id, _) = network.endpoints[HOST].reference(callback).start_call(call).unwrap();
-    network.endpoints[HOST].call(id).detach();
-    network.run_for(7 * SECOND);
-    network.isolated = None;
-    network.run_for(5 * SECOND);
-    assert_eq!(network.endpoints[HOST].stream(stream).write(&mut vec![0].into()), Poll::Ready(Ok(())));
-    let received = network.take_request(CALLER).unwrap().message.streams[0];
-    assert!(matches!(network.endpoints[CALLER].stream(received).read(), Poll::Ready(Ok(Some(_)))));
+    for is_blocked in [false, true] {
+        let (mut network, callback) = obtain_callback_of_silent_giver();
+        let call = create_stream_call(&mut network.endpoints[HOST]);
+        let stream = call.message.streams[0];
+        let (id, _) = network.endpoints[HOST].reference(callback).start_call(call).unwrap();
+        network.endpoints[HOST].call(id).detach();
+        if is_blocked {
+            network.endpoints[HOST].stream(stream).mark_self_contained();
+            network.run_for(SECOND / 10);
+            assert!(network.endpoints[HOST].stream(stream).write(&mut vec![0; 1 << 20].into()).is_pending());
+        }
+        network.run_for(7 * SECOND);
+        network.isolated = None;
+        network.run_for(5 * SECOND);
+        let result = network.endpoints[HOST].stream(stream).write(&mut vec![0].into());
+        assert!(result == Poll::Ready(Ok(())) || (is_blocked && result.is_pending()), "{result:?}");
+        let received = network.take_request(CALLER).unwrap().message.streams[0];
+        assert!(matches!(network.endpoints[CALLER].stream(received).read(), Poll::Ready(Ok(Some(_)))));
+    }
 }

@@ -421,3 +421,16 @@ fn confirm_an_onward_gift_behind_large_calls_on_a_reference_that_has_not_opened(
         assert_eq!(result, Poll::Ready(Ok(())), "byte_count={byte_count}");
     }
 }
+
+/// A known issue (`journal/bugs/call-state/onward-gift-behind-unopened-credit.md`).
+#[test]
+#[should_panic(expected = "Ready(Err(")]
+fn confirm_a_gift_behind_more_blocked_calls_than_their_reference_has_credit_for() {
+    let mut network = Network::new(&Config { max_buffered_bytes_per_peer: 1 << 20, ..Config::default() });
+    let reference = network.obtain_reference(CALLER, HOST);
+    (0..6).for_each(|_| _ = network.start_call(reference, create_call(vec![0; 60_000])));
+    let certificate = network.issue_certificate(reference);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    network.run_for(11 * SECOND);
+    assert_eq!(network.endpoints[CALLEE].reference(gift).poll_ready(), Poll::Ready(Ok(())));
+}

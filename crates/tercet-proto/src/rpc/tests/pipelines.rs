@@ -261,3 +261,28 @@ fn run_the_detached_pipeline_of_a_caller_that_has_shut_down() {
     network.return_new_object(HOST, &creation);
     assert_eq!(list_payloads(&mut network, HOST), [0, 1, 2]);
 }
+
+#[test]
+fn run_the_pipeline_of_an_ended_session_behind_an_upload_only_if_that_is_complete() {
+    for (is_complete, is_read) in [(true, true), (true, false), (false, true)] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        let call = OutgoingCall { returns_reference: true, ..create_stream_call(&mut network.endpoints[CALLER]) };
+        let stream = call.message.streams[0];
+        let (_, promise) = network.endpoints[CALLER].reference(reference).start_call(call).unwrap();
+        let id = network.start_call(promise.unwrap(), create_call(vec![1]));
+        network.endpoints[CALLER].call(id).detach();
+        let creation = network.take_request(HOST).unwrap();
+        assert!(network.endpoints[CALLER].stream(stream).write(&mut vec![0].into()).is_ready());
+        is_complete.then(|| network.endpoints[CALLER].stream(stream).finish(Ok(())));
+        network.run_for(SECOND);
+        while is_read
+            && let Poll::Ready(Ok(Some(_))) = network.endpoints[HOST].stream(creation.message.streams[0]).read()
+        {
+        }
+        network.endpoints[CALLER].close();
+        network.run_for(SECOND);
+        network.return_new_object(HOST, &creation);
+        assert_eq!(list_payloads(&mut network, HOST).len(), usize::from(is_complete), "is_read={is_read}");
+    }
+}

@@ -21,6 +21,7 @@ fn refuse_only_the_calls_that_depend_on_a_refused_one() {
     for (is_refused_first, byte_count) in [(false, 1), (true, 1), (false, 9 << 20)] {
         let mut network = Network::new(&Config::default());
         let reference = network.obtain_reference(CALLER, HOST);
+        network.endpoints[HOST].report_dropped_calls(true);
         let first = start_prerequisite(&mut network, reference, create_call(vec![0; byte_count]));
         network.run_until(|network| !network.requests[HOST].is_empty());
         let request = network.take_request(HOST).unwrap();
@@ -32,6 +33,9 @@ fn refuse_only_the_calls_that_depend_on_a_refused_one() {
         network.endpoints[HOST].request(request.id).finish(Err(RequestError::UnknownMethod));
         assert_eq!(list_started_payloads(&mut network), [3], "{is_refused_first}, {byte_count}");
         assert_eq!(network.find_outcome(indirect), Some(REFUSAL));
+        let is_refused_by_host = |event: &&Event| matches!(event, Event::CallDropped { .. });
+        let refusal_count = network.events[HOST].iter().filter(is_refused_by_host).count();
+        assert_eq!(refusal_count, if byte_count == 1 { 2 } else { 0 }, "byte_count={byte_count}");
         let later_call = OutgoingCall { prerequisites: first, ..OutgoingCall::default() };
         let result = network.endpoints[CALLER].reference(reference).start_call(later_call);
         assert_eq!(result.err(), Some(RejectReason::PrerequisiteDropped));
@@ -56,12 +60,18 @@ fn run_a_dependent_call_exactly_if_its_prerequisite_has_started_before_its_timeo
 
 #[test]
 fn break_the_reference_in_place_of_skipping_a_detached_dependent_call() {
+    // Behind the large call, it is sent only after the caller has learnt of the refusal.
+    [0, 9 << 20].into_iter().for_each(refuse_prerequisite_of_detached_call);
+}
+
+fn refuse_prerequisite_of_detached_call(byte_count: usize) {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);
-    let prerequisites = start_prerequisite(&mut network, reference, OutgoingCall::default());
+    let prerequisites = start_prerequisite(&mut network, reference, create_call(vec![0; byte_count]));
     let id = network.start_call(reference, OutgoingCall { prerequisites, ..create_call(vec![1]) });
     network.endpoints[CALLER].call(id).detach();
     network.start_call(reference, create_call(vec![2]));
+    network.run_until(|network| !network.requests[HOST].is_empty());
     let request = network.take_request(HOST).unwrap();
     network.endpoints[HOST].request(request.id).finish(Err(RequestError::UnknownMethod));
     assert_eq!(list_started_payloads(&mut network), []);

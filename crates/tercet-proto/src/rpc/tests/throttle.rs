@@ -254,3 +254,29 @@ fn start_the_detached_call_of_a_killed_caller_behind_large_results() {
         assert!(is_expected, "result_bytes={result_bytes}, is_port_closed={is_port_closed}: {delay:?}");
     }
 }
+
+#[test]
+fn keep_the_results_of_a_paused_caller_while_another_of_its_references_is_flushed() {
+    let mut network = create_network(Config { max_buffered_bytes_per_peer: MIB / 4, ..Config::default() });
+    let references = [(); 2].map(|()| network.obtain_reference(CALLER, HOST));
+    let mut calls = Vec::from_iter((0..20).map(|_| network.start_call(references[0], create_call(vec![100]))));
+    network.start_call(references[1], create_call(vec![1]));
+    calls.push(network.start_call(references[1], OutgoingCall { timeout: Some(8 * SECOND), ..create_call(vec![0]) }));
+    let detached = network.start_call(references[1], create_call(vec![0, 0]));
+    network.endpoints[CALLER].call(detached).detach();
+    network.run_for(SECOND / 10);
+    let (blocking_request, mut has_detached_call_started) = (network.requests[HOST].pop_back(), false);
+    let mut held_requests = Vec::from_iter(blocking_request);
+    for step in 0..1000 {
+        network.isolated = (step < 500).then_some(CALLER);
+        network.requests[HOST].extend(held_requests.pop_if(|_| step == 100));
+        for Request { id, message, .. } in std::mem::take(&mut network.requests[HOST]) {
+            has_detached_call_started |= message.payload.len() == 2 && step < 500;
+            let result = create_call(vec![0; usize::from(message.payload[0]) * KIB]).message;
+            network.endpoints[HOST].request(id).finish(Ok(result));
+        }
+        network.run_for(SECOND / 100);
+    }
+    assert!(has_detached_call_started);
+    assert_eq!(calls.iter().filter(|&&call| network.find_outcome(call) == Some(Ok(()))).count(), 21);
+}

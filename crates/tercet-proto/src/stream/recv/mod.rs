@@ -80,6 +80,10 @@ impl Receivers {
         });
     }
 
+    pub fn is_arriving(&self, channel: ChannelId) -> bool {
+        self.channels.get(channel).is_some_and(|receiver| receiver.length != Some(receiver.received))
+    }
+
     /// Returns the unread bytes of a stream, or a payload, if all of its bytes have arrived.
     pub fn remove(&mut self, context: &mut StreamContext, channel: ChannelId) -> (Option<RecvBuffer>, Option<Vec<u8>>) {
         let Some(receiver) = self.channels.remove(channel) else { return (None, None) };

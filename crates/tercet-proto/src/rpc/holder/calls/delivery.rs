@@ -159,7 +159,7 @@ impl Tables {
             return self.abandon_call(id, UnknownReason::SilentGiver { silence: timeout }, &error);
         }
         for &stream in call.content.iter().flat_map(|content| &content.streams) {
-            if self.streams.is_waiting(stream) {
+            if self.streams.is_awaited(stream) {
                 self.outbox.fail_stream(stream, error.clone());
             }
         }

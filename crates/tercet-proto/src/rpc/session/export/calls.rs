@@ -99,16 +99,18 @@ impl Export {
     /// are left to their deadlines, which are then at most one retention away.
     pub(super) fn cancel_calls(&mut self, context: &mut Context, kept_calls: &[Position]) {
         let max_deadline = context.now() + compute_retention(context.config(), Duration::ZERO);
-        let select_update = |call: &IncomingCall| match call.deadline() {
-            _ if call.terms.has_streams() || kept_calls.binary_search(&call.position).is_err() => {
-                Some(CallUpdate::Cancel)
+        for position in self.queue.iter_calls().map(|call| call.position).collect::<Vec<_>>() {
+            let Some(call) = self.queue.find_call(position) else { continue };
+            let mut streams = call.attachments.iter().flat_map(|attachments| &attachments.streams);
+            if kept_calls.binary_search(&position).is_err()
+                || streams.any(|&id| context.with_streams(|streams, context| streams.is_arriving(context, id)))
+            {
+                self.update_call(context, position, CallUpdate::Cancel);
+            } else if call.deadline().is_none_or(|deadline| max_deadline < deadline) {
+                call.terms.record_end_of_streams();
+                let timeout = max_deadline - call.made_at;
+                self.update_call(context, position, CallUpdate::SetTimeout(timeout));
             }
-            Some(deadline) if deadline <= max_deadline => None,
-            _ => Some(CallUpdate::SetTimeout(max_deadline - call.made_at)),
-        };
-        let updates = self.queue.iter_calls().filter_map(|call| Some((call.position, select_update(call)?)));
-        for (position, update) in updates.collect::<Vec<_>>() {
-            self.update_call(context, position, update);
         }
     }
 

@@ -18,7 +18,7 @@ use self::drain::AwaitedCertificates;
 pub(super) use self::drain::compute_last_issue;
 pub(in crate::rpc) use self::redemption::Redemption;
 use super::Context;
-use super::call_queue::{IncomingCall, QueuedCall};
+use super::call_queue::IncomingCall;
 use super::drop_log::DROP_BYTES;
 use super::export::{Export, ForkRequest, Source};
 use crate::lazy_box::LazyBox;
@@ -106,15 +106,8 @@ impl Exports {
         Some((CallName { reference, position: call.position }, call))
     }
 
-    /// Returns the first deadline of the queued calls whose expiry would stop a detached call behind them.
-    pub(super) fn find_first_critical_deadline(&self) -> Option<Time> {
-        let calls = self
-            .entries
-            .values()
-            .flat_map(|export| export.queue.queued.iter().rev().skip_while(|queued| !queued.call.terms.is_detached()));
-        let critical_calls =
-            calls.filter(|queued| !queued.call.terms.is_detached() && !queued.call.terms.allows_skip());
-        critical_calls.map(QueuedCall::deadline).min()
+    pub(super) fn iter(&self) -> impl Iterator<Item = (ReferenceNumber, &Export)> {
+        self.entries.iter().map(|(&number, export)| (number, &**export))
     }
 
     pub fn has_ready(&self) -> bool {

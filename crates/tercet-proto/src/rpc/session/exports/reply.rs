@@ -27,7 +27,6 @@ impl ActiveSession<'_> {
     ) -> Option<()> {
         let Self { exports, dispatcher, context, .. } = self;
         let is_large = result.as_ref().is_ok_and(|reply| estimate_reply_bytes(reply, &offers) > LARGE_REPLY_BYTES);
-        let needs_admission = is_large || (dispatcher.throttle.is_flushing && offers.is_empty());
         let (mut call, reply, rights) = exports.update(context, name.reference, |export, context| {
             let is_blocking = export.queue.blocking_call().is_some_and(|call| call.position == name.position);
             let mut call = export.queue.finish(name.position)?;
@@ -37,7 +36,9 @@ impl ActiveSession<'_> {
             context.peer.incoming_latency.add_sample(context.now() - call.arrived_at);
             let result = match result {
                 Ok(reply) => {
-                    let admission = if needs_admission {
+                    // Nothing else limits the number of a flush's small results.
+                    let is_excess = call.schedule == Schedule::Flushed && check_reply_memory(context, 2).is_err();
+                    let admission = if is_large || (is_excess && offers.is_empty()) {
                         admit_large_reply(context, &call, reply, !offers.is_empty())
                     } else {
                         Ok(())

@@ -8,7 +8,7 @@ use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::rpc::message::{Descriptor, Message, Payload, count_descriptor_bytes};
 use crate::rpc::session::context::{StreamOwner, create_argument_terms, create_stream_terms};
 use crate::stream::{ChannelKind, PayloadKind};
-use crate::{CallId, ReferenceId};
+use crate::{CallId, ReferenceId, RejectReason};
 
 /// Sends the calls that the credit of reference `id` allows, and releases its import once it is unused.
 ///
@@ -19,6 +19,11 @@ pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Opti
         Some(backoff) => backoff.admit_next_call(context.tables, id),
         None => context.tables.references[id].calls.first_unsent(),
     } {
+        // A host of release 0.3.0 would run it.
+        if context.tables.calls[call].lacks_prerequisite() && context.tables.is_refusable(call) {
+            context.tables.refuse_unsent_call(call, RejectReason::PrerequisiteDropped);
+            continue;
+        }
         if !request_credit(context, id, call) {
             break;
         }
