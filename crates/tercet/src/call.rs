@@ -100,6 +100,8 @@ impl<T> Call<T> {
     /// broken or its queue is full. Later calls then proceed without it. See [`Remote::writable`].
     /// A call that has already timed out, or was cancelled with its [context](Remote::with_context), returns that error.
     pub fn detach(mut self) -> Result<(), CallError> {
+        // Whether this returns a pipeline's failure is a race, which must not decide whether later calls run.
+        self.inner.target_failure = None;
         let cancellation = self.inner.leave_parent().err();
         self.inner.cancels_on_drop = cancellation.is_some();
         self.inner.release(true).or(cancellation).map_or(Ok(()), |error| self.inner.finish(Err(error), |_| Ok(())))

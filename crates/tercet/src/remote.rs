@@ -152,8 +152,8 @@ pub trait Remote: Clone + Send + Sync + 'static {
     ///
     /// Dropping such a call cancels it, and later calls and gifts proceed if it is not executed. A call that was
     /// [pipelined](crate::Call::pipeline) continues after its drop. If that one is not executed, neither are the later
-    /// calls and gifts with the same context on the same reference, until the pipelined reference has
-    /// returned [`ReferenceError::PipelineFailed`]. Those of other handlers proceed. See
+    /// calls and gifts with the same context on the same reference, until the handler has awaited
+    /// [`ReferenceError::PipelineFailed`] from the pipelined reference. Those of other handlers proceed. See
     /// [`NestedCallError`](crate::NestedCallError) for an example.
     #[must_use = "only calls on the returned reference have the context"]
     fn with_context(&self, context: &Context) -> Self {

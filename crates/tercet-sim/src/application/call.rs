@@ -72,6 +72,8 @@ impl Application {
             world.ledger.refused_calls.insert(call);
             world.ledger.permit_failure(Operation::Call(call));
             world.ledger.permit_failure(Operation::Start(call));
+        } else if let Err(CallError::NotExecuted(RejectReason::PrerequisiteDropped)) = result {
+            world.ledger.refused_calls.insert(call);
         } else if result.is_ok() {
             world.record_progress(call);
         } else if detached_deadline.is_some() && world.ledger.refused_calls.contains(&call) {

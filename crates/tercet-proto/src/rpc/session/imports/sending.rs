@@ -19,8 +19,9 @@ pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Opti
         Some(backoff) => backoff.admit_next_call(context.tables, id),
         None => context.tables.references[id].calls.first_unsent(),
     } {
-        // A host of release 0.3.0 would run it.
-        if context.tables.calls[call].lacks_prerequisite() && context.tables.is_refusable(call) {
+        // A host of release 0.3.0 would run it. Only a pending call can report a refusal.
+        let record = &context.tables.calls[call];
+        if record.lacks_prerequisite() && record.is_pending() && context.tables.is_refusable(call) {
             context.tables.refuse_unsent_call(call, RejectReason::PrerequisiteDropped);
             continue;
         }
