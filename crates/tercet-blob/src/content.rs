@@ -1,11 +1,12 @@
 //! A whole or partial copy of a blob, with its hash tree.
 
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bao_tree::io::outboard::PreOrderOutboard;
-use bao_tree::io::sync::{self as bao, ReadAt, Size, WriteAt};
+use bao_tree::io::sync::{self as bao, Outboard, ReadAt, WriteAt};
+use bao_tree::iter::BaoChunk;
 use bao_tree::io::{DecodeError, EncodeError};
 use parking_lot::{Mutex, RwLock};
 use tercet::__private::StagedFile;
@@ -109,16 +110,28 @@ impl Content {
         job(&self)
     }
 
-    /// Returns the bytes of `segment` with their proof.
-    pub fn encode_segment(&self, segment: &Range<u64>) -> io::Result<Vec<u8>> {
-        let (ranges, data) = (to_chunk_ranges(segment), Adapter(&*self.data));
-        let mut output = Vec::with_capacity(self.layout.compute_encoded_length(segment));
-        bao::encode_ranges(data, self.outboard(), &ranges, &mut output).map_err(convert_encode_error)?;
-        if self.data.may_have_changed() {
-            output.clear();
-            bao::encode_ranges_validated(data, self.outboard(), &ranges, &mut output).map_err(convert_encode_error)?;
+    /// Replaces `output` with the bytes of `segment` and their proof.
+    pub fn encode_segment(&self, segment: &Range<u64>, output: &mut Vec<u8>) -> io::Result<()> {
+        let (ranges, outboard) = (to_chunk_ranges(segment), self.outboard());
+        output.resize(self.layout.compute_encoded_length(segment), 0);
+        // Unlike `bao::encode_ranges`, this reads each block in place.
+        let mut rest = &mut output[..];
+        for item in outboard.tree.ranges_pre_order_chunks_iter_ref(&ranges, 0) {
+            match item {
+                BaoChunk::Parent { node, .. } => {
+                    let (left, right) = outboard.load(node)?.ok_or(ErrorKind::InvalidInput)?;
+                    rest.write_all([*left.as_bytes(), *right.as_bytes()].as_flattened())?;
+                }
+                BaoChunk::Leaf { start_chunk, size, .. } => {
+                    let block = rest.split_off_mut(..size).ok_or(ErrorKind::InvalidInput)?;
+                    self.data.read_at(start_chunk.to_bytes(), block).map_err(|error| convert_encode_error(error.into()))?;
+                }
+            }
         }
-        Ok(output)
+        if self.data.may_have_changed() {
+            bao::encode_ranges_validated(Adapter(&*self.data), outboard, &ranges, &mut output[..]).map_err(convert_encode_error)?;
+        }
+        Ok(())
     }
 
     /// Returns the whole content without a proof.
@@ -209,12 +222,6 @@ impl WriteAt for Adapter<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
-    }
-}
-
-impl Size for Adapter<'_> {
-    fn size(&self) -> io::Result<Option<u64>> {
-        Ok(None)
     }
 }
 

@@ -39,7 +39,8 @@ pub fn check_segment(piece_index: usize, length_error: i64, edit: impl FnOnce(&m
         pieces.insert(piece_index.min(layout.piece_count() - 1));
         layout.list_segments(&pieces).last().expect("a piece has a segment")
     };
-    let original = CONTENT.encode_segment(&find_segment(CONTENT.layout())).expect("memory can be read");
+    let mut original = Vec::new();
+    CONTENT.encode_segment(&find_segment(CONTENT.layout()), &mut original).expect("memory can be read");
     let (mut encoded, segment) = (original.clone(), find_segment(layout));
     edit(&mut encoded);
     encoded.resize(layout.compute_encoded_length(&segment), 0);

@@ -28,6 +28,7 @@
 //! - Only a holder of the reference reaches a copy. Knowing the hash gives no access.
 
 mod blobs;
+mod buffer_pool;
 mod config;
 mod content;
 mod description;

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tercet::ByteStream;
 use tokio::time::Instant;
 
+use crate::buffer_pool::BufferPool;
 use crate::content::Content;
 use crate::piece_set::PieceSet;
 use crate::traffic::Traffic;
@@ -26,6 +27,7 @@ const MIN_RETAINED_CHUNK_BYTES: usize = 8 << 10;
 pub(crate) struct Sender {
     /// `None` once the copy is no longer served. A stream holds it only while it encodes a segment.
     content: Mutex<Option<Arc<Content>>>,
+    buffers: BufferPool,
     traffic: Arc<Traffic>,
     max_rate: Option<u64>,
     misbehavior: Option<Misbehavior>,
@@ -38,7 +40,7 @@ impl Sender {
         max_rate: Option<u64>,
         misbehavior: Option<Misbehavior>,
     ) -> Self {
-        Self { content: Mutex::new(Some(content)), traffic, max_rate, misbehavior }
+        Self { content: Mutex::new(Some(content)), buffers: BufferPool::default(), traffic, max_rate, misbehavior }
     }
 
     pub fn content(&self) -> io::Result<Arc<Content>> {
@@ -79,12 +81,14 @@ impl Sender {
 
     async fn encode_segment(self: Arc<Self>, segment: Range<u64>) -> io::Result<Bytes> {
         let byte_count = segment.end - segment.start;
-        let mut encoded = self.content()?.run_job(move |content| content.encode_segment(&segment)).await?;
+        let mut buffer = self.buffers.take_buffer();
+        let encode = move |content: &Content| content.encode_segment(&segment, &mut buffer).map(|()| buffer);
+        let mut encoded = self.content()?.run_job(encode).await?;
         if let (Some(Misbehavior::CorruptRanges), Some(last_byte)) = (self.misbehavior, encoded.last_mut()) {
             *last_byte ^= 1;
         }
         self.traffic.statistics.lock().sent_bytes += byte_count;
-        Ok(encoded.into())
+        Ok(Bytes::from_owner(encoded))
     }
 }
 
