@@ -156,14 +156,13 @@ impl Blobs {
 fn hash_file(path: &Path, cancellation: &CancellationToken) -> Result<Content, BlobError> {
     // Without `O_NONBLOCK`, opening a named pipe waits for a writer.
     let file = File::options().read(true).custom_flags(rustix::fs::OFlags::NONBLOCK.bits() as i32).open(path)?;
-    let storage = Arc::new(FileStorage::new(file, 0));
-    storage.record_modification_time()?;
-    let metadata = storage.file().metadata()?;
+    let metadata = file.metadata()?;
     if !metadata.is_file() {
         return Err(io::Error::new(ErrorKind::InvalidInput, "not a regular file").into());
     }
-    let result = Content::from_storage(storage.clone(), metadata.len(), cancellation);
-    if storage.may_have_changed() {
+    let result =
+        Content::from_storage(Arc::new(FileStorage::with_offset(file.try_clone()?, 0)), metadata.len(), cancellation);
+    if file.metadata()?.modified()? != metadata.modified()? {
         return Err(io::Error::other("the file was modified while it was hashed").into());
     }
     result

@@ -1,5 +1,5 @@
-//! Reuses the buffers of outgoing segments. The allocator would return them to the kernel, which costs a fifth of a fast
-//! sender's time in page faults.
+//! Reuses the buffers of segments. The allocator would return them to the kernel, which costs a fifth of a fast
+//! transfer's time in page faults.
 
 use std::sync::{Arc, Weak};
 

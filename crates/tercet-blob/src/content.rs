@@ -1,12 +1,11 @@
 //! A whole or partial copy of a blob, with its hash tree.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bao_tree::io::outboard::PreOrderOutboard;
-use bao_tree::io::sync::{self as bao, Outboard, ReadAt, WriteAt};
-use bao_tree::iter::BaoChunk;
+use bao_tree::io::sync::{self as bao, ReadAt, WriteAt};
 use bao_tree::io::{DecodeError, EncodeError};
 use parking_lot::{Mutex, RwLock};
 use tercet::__private::StagedFile;
@@ -27,6 +26,8 @@ pub(crate) struct Content {
     data: Arc<dyn Storage>,
     tree: Arc<dyn Storage>,
     pieces: Mutex<PieceSet>,
+    /// The pieces of an earlier fetch are never served, since this blob's host may know no more than their hash.
+    recovered_pieces: PieceSet,
     /// Each write holds a shared lock.
     is_sealed: RwLock<bool>,
     /// Present while `data` is a file that will be synchronized.
@@ -44,6 +45,7 @@ impl Content {
             data,
             tree,
             pieces,
+            recovered_pieces: PieceSet::default(),
             is_sealed: RwLock::new(false),
             staged_file: None.into(),
         })
@@ -80,13 +82,17 @@ impl Content {
         self.pieces.lock().clone()
     }
 
+    pub fn list_served_pieces(&self) -> PieceSet {
+        self.pieces().without(&self.recovered_pieces)
+    }
+
     /// Call it once every segment of these pieces has been written.
     pub fn add_pieces(&self, indices: Range<usize>) {
         self.pieces.lock().insert_range(indices);
     }
 
     /// Adds the pieces that an earlier fetch has left in the storage and that still match the hash. It blocks.
-    pub fn recover_pieces(&self, cancellation: &CancellationToken) -> io::Result<()> {
+    pub fn recover_pieces(&mut self, cancellation: &CancellationToken) -> io::Result<()> {
         for index in (0..self.layout.piece_count()).take_while(|_| !cancellation.is_cancelled()) {
             let ranges = to_chunk_ranges(&self.layout.to_byte_range(index..index + 1));
             match bao::encode_ranges_validated(Adapter(&*self.data), self.outboard(), &ranges, io::sink()) {
@@ -95,6 +101,7 @@ impl Content {
                 Err(_) => {}
             }
         }
+        self.recovered_pieces = self.pieces();
         Ok(())
     }
 
@@ -112,33 +119,18 @@ impl Content {
 
     /// Replaces `output` with the bytes of `segment` and their proof.
     pub fn encode_segment(&self, segment: &Range<u64>, output: &mut Vec<u8>) -> io::Result<()> {
-        let (ranges, outboard) = (to_chunk_ranges(segment), self.outboard());
-        output.resize(self.layout.compute_encoded_length(segment), 0);
-        // Unlike `bao::encode_ranges`, this reads each block in place.
-        let mut rest = &mut output[..];
-        for item in outboard.tree.ranges_pre_order_chunks_iter_ref(&ranges, 0) {
-            match item {
-                BaoChunk::Parent { node, .. } => {
-                    let (left, right) = outboard.load(node)?.ok_or(ErrorKind::InvalidInput)?;
-                    rest.write_all([*left.as_bytes(), *right.as_bytes()].as_flattened())?;
-                }
-                BaoChunk::Leaf { start_chunk, size, .. } => {
-                    let block = rest.split_off_mut(..size).ok_or(ErrorKind::InvalidInput)?;
-                    self.data.read_at(start_chunk.to_bytes(), block).map_err(|error| convert_encode_error(error.into()))?;
-                }
-            }
-        }
-        if self.data.may_have_changed() {
-            bao::encode_ranges_validated(Adapter(&*self.data), outboard, &ranges, &mut output[..]).map_err(convert_encode_error)?;
-        }
-        Ok(())
+        output.clear();
+        output.reserve(self.layout.compute_encoded_length(segment));
+        // A file's times do not reveal every change, and other bytes than the blob's may be private.
+        bao::encode_ranges_validated(Adapter(&*self.data), self.outboard(), &to_chunk_ranges(segment), output)
+            .map_err(convert_encode_error)
     }
 
     /// Returns the whole content without a proof.
     pub fn read_to_end(&self) -> io::Result<Vec<u8>> {
         let mut output = vec![0; self.layout.length() as usize];
         self.data.read_at(0, &mut output)?;
-        if self.data.may_have_changed() && blake3::hash(&output) != self.hash {
+        if blake3::hash(&output) != self.hash {
             return Err(create_change_error());
         }
         Ok(output)
@@ -159,11 +151,16 @@ impl Content {
     /// Waits for the writes that are under way, such as those of a piece that was requested twice, and refuses later ones.
     pub async fn seal(self: &Arc<Self>) -> io::Result<Option<StagedFile>> {
         let seal = |content: &Self| {
-            *content.is_sealed.write() = true;
+            content.stop_writes();
             io::Result::Ok(())
         };
         self.clone().run_job(seal).await?;
         Ok(self.staged_file.lock().await.take())
+    }
+
+    /// The blocking part of [`seal`](Self::seal).
+    pub fn stop_writes(&self) {
+        *self.is_sealed.write() = true;
     }
 
     /// The blocking part of [`write_segment`](Self::write_segment).
@@ -190,7 +187,7 @@ impl Content {
 pub(crate) fn create_tree_storage(layout: Layout) -> io::Result<Arc<dyn Storage>> {
     Ok(match layout.tree().outboard_size() {
         length @ ..=MAX_MEMORY_TREE_BYTES => Arc::new(MemoryStorage::with_length(length)?),
-        _ => Arc::new(FileStorage::new(tempfile::tempfile()?, 0)),
+        _ => Arc::new(FileStorage::with_offset(tempfile::tempfile()?, 0)),
     })
 }
 

@@ -143,6 +143,8 @@ impl Fetch {
     }
 
     /// Writes the blob to `storage`, from offset 0. The node reads it back for as long as it serves the blob.
+    ///
+    /// Nothing is written after this future has ended or is dropped, so a drop waits for the writes that are under way.
     pub async fn write_to(mut self, storage: Arc<dyn Storage>) -> Result<Description, BlobError> {
         let (description, body) = self.open(MAX_BLOB_BYTES).await?;
         match body {
@@ -237,9 +239,11 @@ impl Fetch {
     ) -> Result<(), BlobError> {
         let content =
             Arc::new(Content::new(description, storage, create_tree_storage(Layout::new(description.length)?)?)?);
-        let member = self.download(&content, host, || false).await?;
+        let guard = scopeguard::guard(&content, |content| content.stop_writes());
+        let result = self.download(&content, host, || false).await;
         content.seal().await?;
-        self.blobs.serve_in_background(member);
+        ScopeGuard::into_inner(guard);
+        self.blobs.serve_in_background(result?);
         Ok(())
     }
 

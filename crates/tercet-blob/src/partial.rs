@@ -1,12 +1,16 @@
 //! The files of an unfinished fetch.
 //!
-//! They are in a private directory beside the destination, and are named after a hash of its file name. `NAME.data` becomes
-//! the destination. `NAME.tree` has a header and the verified part of the hash tree, in the pre-order layout of `bao-tree`
-//! with blocks of 64 KiB. Nothing records which pieces have arrived: a later fetch verifies them, so no order of writes
-//! matters and a crash cannot corrupt the result.
+//! They are in a private directory beside the destination. `NAME` is a hash of its file name.
 //!
-//! A fetch holds an exclusive lock on `NAME.tree`. One that waits for it holds a shared lock on `NAME.data`.
+//! - `NAME.tree` has a header and the verified part of the hash tree, in the pre-order layout of `bao-tree` with blocks of
+//!   64 KiB. A fetch holds its lock.
+//! - `NAME.TOKEN.data` becomes the destination. Each fetch gives it a new random token and locks it, so it cannot commit or
+//!   share the file of another fetch even if somebody removes files meanwhile.
+//! - `NAME.wait` is locked by the fetches that wait for `NAME.tree`.
+//!
+//! Nothing records which pieces have arrived. A later fetch verifies them, so no order of writes matters.
 
+use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
@@ -15,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tercet::__private::StagedFile;
 use tokio_util::sync::CancellationToken;
 
@@ -23,7 +27,7 @@ use crate::content::Content;
 use crate::error::add_path;
 use crate::layout::Layout;
 use crate::storage::{FileStorage, run_blocking};
-use crate::{BlobError, Description};
+use crate::{BlobError, Description, Storage};
 
 const MAGIC: &[u8; 20] = b"tercet partial blob\n";
 const FORMAT_VERSION: u32 = 1;
@@ -32,30 +36,36 @@ const HEADER_BYTES: usize = 64;
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct PartialFile {
-    paths: Paths,
-    data: Arc<FileStorage>,
-    tree: Arc<FileStorage>,
+    destination: PathBuf,
+    lock: NameLock,
+    data_path: PathBuf,
+    data: Arc<DataFile>,
 }
 
-#[derive(Clone)]
-struct Paths {
-    destination: PathBuf,
-    directory: PathBuf,
-    data: PathBuf,
-    tree: PathBuf,
+struct DataFile {
+    reader: File,
+    /// It is closed before the commit, because a file that is open for writing cannot be executed.
+    writer: RwLock<Option<File>>,
+}
+
+/// The exclusive use of the files with one `NAME`.
+struct NameLock {
+    /// Their path without an extension.
+    stem: PathBuf,
+    tree_file: File,
 }
 
 impl PartialFile {
     /// Opens or creates the files for `destination`, once no other fetch uses them.
     pub async fn lock(destination: &Path) -> io::Result<Self> {
         let destination = destination.to_owned();
-        let paths = run_blocking(move || Paths::new(&destination)).await?;
+        let destination = run_blocking(move || StagedFile::resolve_destination(&destination)).await?;
         let mut _waiter_lock = None;
         loop {
-            let paths = paths.clone();
-            match run_blocking(move || Self::try_lock(paths)).await? {
+            let destination = destination.clone();
+            match run_blocking(move || Self::try_lock(destination)).await? {
                 Ok(partial_file) => return Ok(partial_file),
-                Err(data_file) => _waiter_lock = data_file,
+                Err(wait_file) => _waiter_lock = wait_file,
             }
             tokio::time::sleep(LOCK_RETRY_INTERVAL).await;
         }
@@ -67,117 +77,179 @@ impl PartialFile {
         description: Description,
         cancellation: &CancellationToken,
     ) -> Result<Content, BlobError> {
-        let (data_file, tree_file) = (self.data.file(), self.tree.file());
+        let tree_file = &self.lock.tree_file;
         let (expected_header, mut header) = (encode_header(description), [0; HEADER_BYTES]);
         let is_resumed = tree_file.read_exact_at(&mut header, 0).is_ok() && header == expected_header;
         if !is_resumed {
-            data_file.set_len(0)?;
+            self.data.use_writer(|file| file.set_len(0))?;
             tree_file.set_len(0)?;
         }
-        check_free_space(data_file, description.length)?;
-        data_file.set_len(description.length)?;
+        check_free_space(&self.data.reader, description.length)?;
+        self.data.use_writer(|file| file.set_len(description.length))?;
         tree_file.set_len(HEADER_BYTES as u64 + Layout::new(description.length)?.tree().outboard_size())?;
         tree_file.write_all_at(&expected_header, 0)?;
 
-        let content = Content::new(description, self.data.clone(), self.tree.clone())?;
+        let tree = Arc::new(FileStorage::with_offset(tree_file.try_clone()?, HEADER_BYTES as u64));
+        let staged_file = StagedFile::new(self.data.reader.try_clone()?);
+        let mut content = Content::new(description, self.data.clone(), tree)?.with_staged_file(staged_file);
         if is_resumed {
+            // After a failed writeback the kernel keeps pages that are not on the disk, and reports that only once.
+            #[cfg(target_os = "linux")]
+            rustix::fs::fadvise(&self.data.reader, 0, None, rustix::fs::Advice::DontNeed).map_err(io::Error::from)?;
             content.recover_pieces(cancellation)?;
         }
-        Ok(content.with_staged_file(StagedFile::new(data_file.try_clone()?)))
+        Ok(content)
     }
 
     /// Returns whether another fetch waits for these files.
     pub fn has_waiter(&self) -> bool {
-        let has_waiter = matches!(self.data.file().try_lock(), Err(TryLockError::WouldBlock));
-        _ = self.data.file().unlock();
-        has_waiter
+        let wait_file = File::open(self.lock.stem.with_extension("wait"));
+        wait_file.is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
     }
 
     /// Replaces the destination with the data file of `content`, which is complete.
     pub async fn commit(self: Arc<Self>, content: &Arc<Content>, is_replaced: Arc<Mutex<bool>>) -> io::Result<()> {
         let staged_file = content.seal().await?.ok_or(ErrorKind::InvalidInput)?;
-        let file = self.clone();
-        run_blocking(move || file.data.record_modification_time()).await?;
-        staged_file.commit(self.paths.data.clone(), self.paths.destination.clone(), is_replaced).await?;
+        self.data.writer.write().take();
+        staged_file.commit(self.data_path.clone(), self.destination.clone(), is_replaced).await?;
         _ = tokio::task::spawn_blocking(move || self.remove()).await;
         Ok(())
     }
 
     /// Removes the files, and their directory if it is then empty. It blocks.
     pub fn remove(&self) {
-        remove_files(&self.paths.tree);
+        self.lock.remove_files(std::slice::from_ref(&self.data_path));
     }
 
     pub fn destination_directory(&self) -> &Path {
-        get_directory(&self.paths.destination)
+        get_directory(&self.destination)
     }
 
     /// The inner error has a waiter's lock, if one could be taken.
-    fn try_lock(paths: Paths) -> io::Result<Result<Self, Option<File>>> {
-        let mut options = File::options();
-        options.read(true).write(true).create(true);
-        let tree_file = match create_private_directory(&paths.directory).and_then(|()| options.open(&paths.tree)) {
+    fn try_lock(destination: PathBuf) -> io::Result<Result<Self, Option<File>>> {
+        let directory = get_partial_directory(get_directory(&destination));
+        let stem = directory.join(&blake3::hash(destination.file_name().unwrap_or_default().as_bytes()).to_hex()[..32]);
+        let lock = match create_private_directory(&directory).and_then(|()| NameLock::try_acquire(&stem)) {
+            Ok(Some(lock)) => lock,
+            Ok(None) => {
+                return Ok(Err(open_or_create(&stem.with_extension("wait"))
+                    .ok()
+                    .filter(|file| file.try_lock_shared().is_ok())));
+            }
             // Another fetch has just removed the directory.
-            Err(error) if error.kind() == ErrorKind::NotFound && get_directory(&paths.directory).is_dir() => {
+            Err(error) if error.kind() == ErrorKind::NotFound && get_directory(&destination).is_dir() => {
                 return Ok(Err(None));
             }
-            result => result?,
+            Err(error) => return Err(error),
         };
-        if !try_lock_named_file(&tree_file, &paths.tree)? {
-            return Ok(Err(File::open(&paths.data).ok().filter(|file| file.try_lock_shared().is_ok())));
-        }
-        let data_file = match options.open(&paths.data) {
-            // An interrupted commit has given it the permissions of a read-only destination.
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-                fs::remove_file(&paths.data).and_then(|()| options.open(&paths.data))?
-            }
-            result => result?,
-        };
-        let data = Arc::new(FileStorage::new(data_file, 0));
-        Ok(Ok(Self { paths, data, tree: Arc::new(FileStorage::new(tree_file, HEADER_BYTES as u64)) }))
+        let data_path = stem.with_extension(format!("{:016x}.data", rand::random::<u64>()));
+        let writer = adopt_data_file(&stem, &data_path)?;
+        let data = Arc::new(DataFile { reader: File::open(&data_path)?, writer: RwLock::new(Some(writer)) });
+        Ok(Ok(Self { destination, lock, data_path, data }))
     }
 }
 
-impl Paths {
-    fn new(destination: &Path) -> io::Result<Self> {
-        let destination = StagedFile::resolve_destination(destination)?;
-        let directory = get_partial_directory(get_directory(&destination));
-        let name = blake3::hash(destination.file_name().unwrap_or_default().as_bytes()).to_hex();
-        let stem = directory.join(&name[..32]);
-        Ok(Self { destination, directory, data: stem.with_extension("data"), tree: stem.with_extension("tree") })
+impl DataFile {
+    fn use_writer(&self, operation: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+        operation(self.writer.read().as_ref().ok_or(ErrorKind::PermissionDenied)?)
     }
+}
+
+impl Storage for DataFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.reader.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.use_writer(|file| file.write_all_at(data, offset))
+    }
+}
+
+impl NameLock {
+    fn try_acquire(stem: &Path) -> io::Result<Option<Self>> {
+        let lock = Self { stem: stem.to_owned(), tree_file: open_or_create(&stem.with_extension("tree"))? };
+        match lock.tree_file.try_lock() {
+            Ok(()) => Ok(lock.is_current().then_some(lock)),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+
+    /// Returns false once the locked file has been removed, by its previous holder or by anybody else.
+    fn is_current(&self) -> bool {
+        let (named, locked) = (self.stem.with_extension("tree").metadata(), self.tree_file.metadata());
+        matches!((named, locked), (Ok(named), Ok(locked)) if named.ino() == locked.ino())
+    }
+
+    fn remove_files(&self, data_paths: &[PathBuf]) {
+        data_paths.iter().for_each(|path| _ = fs::remove_file(path));
+        if self.is_current() {
+            ["wait", "tree"].iter().for_each(|extension| _ = fs::remove_file(self.stem.with_extension(extension)));
+        }
+        _ = fs::remove_dir(get_directory(&self.stem));
+    }
+}
+
+/// Returns a locked file at `data_path`: the one that an earlier fetch has left for `stem`, or else a new one.
+fn adopt_data_file(stem: &Path, data_path: &Path) -> io::Result<File> {
+    let paths = list_files(get_directory(stem))?.remove(stem).unwrap_or_default();
+    for path in paths.iter().filter(|path| is_data_file(path)) {
+        // An interrupted commit can have made it read-only.
+        match File::options().write(true).open(path) {
+            Ok(file) if file.try_lock().is_ok() => return fs::rename(path, data_path).map(|()| file),
+            _ => _ = fs::remove_file(path),
+        }
+    }
+    let file = File::create_new(data_path)?;
+    file.try_lock()?;
+    Ok(file)
 }
 
 /// Removes the partial files of this user's interrupted fetches into `directory` that have not changed for `lifetime`, and
 /// returns the number of fetches whose files remain. It blocks.
 ///
-/// Every fetch of more than 256 KiB into a directory does this with [`partial_file_lifetime`](crate::BlobConfig::partial_file_lifetime), and so does
-/// a process whose fetch has been interrupted for that long.
+/// Every fetch of more than 256 KiB into a directory does this with
+/// [`partial_file_lifetime`](crate::BlobConfig::partial_file_lifetime), and so does a process whose fetch has been
+/// interrupted for that long.
 pub fn remove_expired_partial_files(directory: impl AsRef<Path>, lifetime: Duration) -> io::Result<usize> {
     let directory = get_partial_directory(directory.as_ref());
-    let entries = match check_private_directory(&directory).and_then(|()| directory.read_dir()) {
+    let files = match check_private_directory(&directory).and_then(|()| list_files(&directory)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
-        result => result?,
+        result => result.map_err(|error| add_path(error, &directory))?,
     };
-    let remove_if_expired = |path: &Path| -> io::Result<bool> {
-        let is_expired = path.metadata()?.modified()?.elapsed().unwrap_or_default() >= lifetime;
-        if !is_expired {
-            return Ok(false);
-        }
-        let file = File::options().write(true).open(path)?;
-        Ok(try_lock_named_file(&file, path)?.then(|| remove_files(path)).is_some())
+    let is_recent = |path: &PathBuf| {
+        let modified_at = path.metadata().and_then(|metadata| metadata.modified());
+        modified_at.is_ok_and(|time| time.elapsed().unwrap_or_default() < lifetime)
     };
     let mut remaining_count = 0;
-    for entry in entries {
-        let path = entry?.path();
-        if path.extension().is_some_and(|extension| extension == "tree") {
-            match remove_if_expired(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                result => remaining_count += usize::from(!result.map_err(|error| add_path(error, &path))?),
+    for (stem, mut paths) in files {
+        match (!paths.iter().any(is_recent)).then(|| NameLock::try_acquire(&stem)) {
+            Some(Ok(Some(lock))) => {
+                paths.retain(|path| is_data_file(path));
+                lock.remove_files(&paths);
             }
+            _ => remaining_count += 1,
         }
     }
     Ok(remaining_count)
+}
+
+/// Returns the paths in `directory` by their stem.
+fn list_files(directory: &Path) -> io::Result<HashMap<PathBuf, Vec<PathBuf>>> {
+    let mut files = HashMap::<_, Vec<_>>::new();
+    for entry in directory.read_dir()? {
+        let path = entry?.path();
+        files.entry(directory.join(path.file_prefix().unwrap_or_default())).or_default().push(path);
+    }
+    Ok(files)
+}
+
+fn is_data_file(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "data")
+}
+
+fn open_or_create(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).open(path)
 }
 
 fn encode_header(description: Description) -> [u8; HEADER_BYTES] {
@@ -185,22 +257,6 @@ fn encode_header(description: Description) -> [u8; HEADER_BYTES] {
     let mut header = [0; HEADER_BYTES];
     header.copy_from_slice(&[&MAGIC[..], &version, &length, description.hash.as_bytes()].concat());
     header
-}
-
-/// Returns false if the file is locked, or if its previous holder has removed it.
-fn try_lock_named_file(file: &File, path: &Path) -> io::Result<bool> {
-    match file.try_lock() {
-        Ok(()) => Ok(path.metadata().ok().map(|metadata| metadata.ino()) == Some(file.metadata()?.ino())),
-        Err(TryLockError::WouldBlock) => Ok(false),
-        Err(TryLockError::Error(error)) => Err(error),
-    }
-}
-
-/// The caller holds the lock of `tree_path`, which is therefore removed last.
-fn remove_files(tree_path: &Path) {
-    _ = fs::remove_file(tree_path.with_extension("data"));
-    _ = fs::remove_file(tree_path);
-    _ = fs::remove_dir(get_directory(tree_path));
 }
 
 fn check_free_space(file: &File, length: u64) -> io::Result<()> {

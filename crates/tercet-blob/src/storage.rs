@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 /// Bytes that can be read and written at any offset, for a blob that is neither a file nor in memory.
 ///
 /// The methods are called from several threads at once. A fetch writes only verified bytes, in any order and possibly
-/// twice, and reads them back to serve other recipients.
+/// twice, and reads them back to serve other recipients. Whatever is read is verified again before it is sent.
 pub trait Storage: Send + Sync + 'static {
     /// Fills `buffer` with the bytes from `offset` on.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
@@ -25,35 +25,17 @@ pub trait Storage: Send + Sync + 'static {
     fn may_block(&self) -> bool {
         true
     }
-
-    /// Returns whether the bytes may have changed since they were hashed or written. They are then verified again before
-    /// they are sent.
-    fn may_have_changed(&self) -> bool {
-        false
-    }
 }
 
 pub(crate) struct FileStorage {
     file: File,
     /// The offset in the file of the storage's first byte.
     start: u64,
-    /// The modification time when the content was complete.
-    modified_at: std::sync::OnceLock<std::time::SystemTime>,
 }
 
 impl FileStorage {
-    pub fn new(file: File, start: u64) -> Self {
-        Self { file, start, modified_at: Default::default() }
-    }
-
-    pub fn file(&self) -> &File {
-        &self.file
-    }
-
-    /// Makes any later write count as a change.
-    pub fn record_modification_time(&self) -> io::Result<()> {
-        _ = self.modified_at.set(self.file.metadata()?.modified()?);
-        Ok(())
+    pub fn with_offset(file: File, start: u64) -> Self {
+        Self { file, start }
     }
 }
 
@@ -64,11 +46,6 @@ impl Storage for FileStorage {
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         self.file.write_all_at(data, self.start + offset)
-    }
-
-    fn may_have_changed(&self) -> bool {
-        let read_time = || self.file.metadata()?.modified();
-        self.modified_at.get().is_some_and(|&expected| read_time().ok() != Some(expected))
     }
 }
 

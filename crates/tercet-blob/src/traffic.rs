@@ -1,4 +1,4 @@
-//! What the blobs of one node share: counters and the upload limit.
+//! What the blobs of one node share: counters, buffers and the upload limit.
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use serde::Serialize;
 use tokio::time::Instant;
 
 use crate::Location;
+use crate::buffer_pool::BufferPool;
 
 /// A node's counters, over all of its blobs. Bytes are those of the content, without proofs and headers.
 #[non_exhaustive]
@@ -30,6 +31,7 @@ pub struct BlobStatistics {
 #[derive(Default)]
 pub(crate) struct Traffic {
     pub statistics: Mutex<BlobStatistics>,
+    pub buffers: BufferPool,
     /// When the bytes that were admitted so far will have used up their share of the upload limit.
     upload_ends_at: Mutex<Option<Instant>>,
 }

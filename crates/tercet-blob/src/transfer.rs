@@ -1,18 +1,18 @@
 //! The stream of one read, at its sender and at its receiver.
 
-use std::collections::VecDeque;
-use std::io::{self, Read};
+use std::io::{self, Cursor};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tercet::ByteStream;
+use tokio::io::AsyncBufReadExt;
 use tokio::time::Instant;
 
-use crate::buffer_pool::BufferPool;
+use crate::buffer_pool::Buffer;
 use crate::content::Content;
 use crate::piece_set::PieceSet;
 use crate::traffic::Traffic;
@@ -20,14 +20,11 @@ use crate::{BlobError, Misbehavior};
 
 /// Under an upload limit, a stream's bytes leave in slices of this duration, so that its receiver sees steady progress.
 const SLICE_DURATION: Duration = Duration::from_millis(10);
-/// Shorter chunks are copied, because each can pin a whole receive buffer.
-const MIN_RETAINED_CHUNK_BYTES: usize = 8 << 10;
 
 /// Encodes the reads of one copy.
 pub(crate) struct Sender {
     /// `None` once the copy is no longer served. A stream holds it only while it encodes a segment.
     content: Mutex<Option<Arc<Content>>>,
-    buffers: BufferPool,
     traffic: Arc<Traffic>,
     max_rate: Option<u64>,
     misbehavior: Option<Misbehavior>,
@@ -40,7 +37,7 @@ impl Sender {
         max_rate: Option<u64>,
         misbehavior: Option<Misbehavior>,
     ) -> Self {
-        Self { content: Mutex::new(Some(content)), buffers: BufferPool::default(), traffic, max_rate, misbehavior }
+        Self { content: Mutex::new(Some(content)), traffic, max_rate, misbehavior }
     }
 
     pub fn content(&self) -> io::Result<Arc<Content>> {
@@ -52,7 +49,7 @@ impl Sender {
     }
 
     pub fn create_stream(self: Arc<Self>, pieces: &PieceSet) -> io::Result<ByteStream> {
-        if !pieces.is_subset(&self.content()?.pieces()) {
+        if !pieces.is_subset(&self.content()?.list_served_pieces()) {
             return Err(io::Error::other("the source does not have all of the requested pieces"));
         }
         if self.misbehavior == Some(Misbehavior::ServeNothing) {
@@ -81,7 +78,7 @@ impl Sender {
 
     async fn encode_segment(self: Arc<Self>, segment: Range<u64>) -> io::Result<Bytes> {
         let byte_count = segment.end - segment.start;
-        let mut buffer = self.buffers.take_buffer();
+        let mut buffer = self.traffic.buffers.take_buffer();
         let encode = move |content: &Content| content.encode_segment(&segment, &mut buffer).map(|()| buffer);
         let mut encoded = self.content()?.run_job(encode).await?;
         if let (Some(Misbehavior::CorruptRanges), Some(last_byte)) = (self.misbehavior, encoded.last_mut()) {
@@ -110,55 +107,31 @@ impl Receiver {
     /// Adds each piece to the content as soon as it is whole. Bytes beyond the last segment are never read.
     pub async fn receive_pieces(&self, mut stream: ByteStream, pieces: &PieceSet) -> Result<(), BlobError> {
         let layout = self.content.layout();
-        let mut unread = Bytes::new();
         for segment in layout.list_segments(pieces) {
-            let encoded = self.read_exact(&mut stream, &mut unread, layout.compute_encoded_length(&segment)).await?;
+            let encoded = self.read_exact(&mut stream, layout.compute_encoded_length(&segment)).await?;
             self.traffic.record_receipt(segment.end - segment.start, self.shared_depth);
             *self.waiting_since.lock() = None;
-            self.content.write_segment(segment.clone(), encoded).await?;
+            self.content.write_segment(segment.clone(), Cursor::new(encoded)).await?;
             self.content.add_pieces(layout.find_completed_pieces(&segment));
         }
         Ok(())
     }
 
-    async fn read_exact(
-        &self,
-        stream: &mut ByteStream,
-        unread: &mut Bytes,
-        length: usize,
-    ) -> Result<Chunks, BlobError> {
-        let (mut chunks, mut short_chunks, mut remaining) = (VecDeque::new(), BytesMut::new(), length);
-        while remaining > 0 {
-            if unread.is_empty() {
-                *self.waiting_since.lock() = Some(Instant::now());
-                let chunk = stream.chunk().await.map_err(BlobError::Stream)?;
-                *unread = chunk.ok_or_else(|| BlobError::InvalidData("a stream ended before its last piece".into()))?;
+    /// The bytes are copied at once, because a chunk pins one of the node's receive buffers.
+    async fn read_exact(&self, stream: &mut ByteStream, length: usize) -> Result<Buffer, BlobError> {
+        let mut buffer = self.traffic.buffers.take_buffer();
+        buffer.clear();
+        buffer.reserve(length);
+        while buffer.len() < length {
+            *self.waiting_since.lock() = Some(Instant::now());
+            let chunk = stream.fill_buf().await.map_err(BlobError::Stream)?;
+            if chunk.is_empty() {
+                return Err(BlobError::InvalidData("a stream ended before its last piece".into()));
             }
-            let chunk = unread.split_to(remaining.min(unread.len()));
-            remaining -= chunk.len();
-            if chunk.len() < MIN_RETAINED_CHUNK_BYTES {
-                short_chunks.extend_from_slice(&chunk);
-            } else {
-                chunks.extend([short_chunks.split().freeze(), chunk]);
-            }
+            let byte_count = chunk.len().min(length - buffer.len());
+            buffer.extend_from_slice(&chunk[..byte_count]);
+            stream.consume(byte_count);
         }
-        chunks.push_back(short_chunks.freeze());
-        chunks.retain(|chunk| !chunk.is_empty());
-        Ok(Chunks(chunks))
-    }
-}
-
-/// The received bytes of one segment.
-struct Chunks(VecDeque<Bytes>);
-
-impl Read for Chunks {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Some(chunk) = self.0.front_mut() else { return Ok(0) };
-        let length = chunk.len().min(buffer.len());
-        chunk.copy_to_slice(&mut buffer[..length]);
-        if chunk.is_empty() {
-            self.0.pop_front();
-        }
-        Ok(length)
+        Ok(buffer)
     }
 }

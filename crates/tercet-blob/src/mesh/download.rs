@@ -236,12 +236,15 @@ impl<'a> Download<'a> {
         let now = Instant::now();
         let Some(source) = self.sources.get_mut(key) else { return Ok(()) };
         source.pending_request = None;
+        let called_at = source.requested_at.unwrap_or(now);
         // A draining peer waits for the release of its source.
         if key != SourceKey::Host && source.reference.state() == ReferenceState::Draining {
             self.remove_peer(key);
             return Ok(());
         }
-        result.and_then(|offer| self.use_offer(now, key, offer)).or_else(|error| self.handle_failure(now, key, error))
+        result
+            .and_then(|offer| self.use_offer(now, key, offer))
+            .or_else(|error| self.handle_failure(now, key, called_at, error))
     }
 
     fn use_offer(&mut self, now: Instant, key: SourceKey, offer: Offer) -> Result<(), BlobError> {
@@ -296,7 +299,7 @@ impl<'a> Download<'a> {
 
     fn finish_read(&mut self, read: Read, result: Result<(), BlobError>) -> Result<(), BlobError> {
         let (now, Read { key, offer_id, flight, .. }, is_delivered) = (Instant::now(), read, result.is_ok());
-        result.or_else(|error| self.handle_failure(now, key, error))?;
+        result.or_else(|error| self.handle_failure(now, key, flight.started_at, error))?;
         if let Some(source) = self.sources.get_mut(key).filter(|_| is_delivered) {
             self.window.record_delivery(now, flight, &mut source.min_latency);
             self.sources.record_delivery(key);
@@ -309,17 +312,22 @@ impl<'a> Download<'a> {
     }
 
     /// Returns an error if the fetch cannot continue.
-    fn handle_failure(&mut self, now: Instant, key: SourceKey, error: BlobError) -> Result<(), BlobError> {
+    fn handle_failure(
+        &mut self,
+        now: Instant,
+        key: SourceKey,
+        called_at: Instant,
+        error: BlobError,
+    ) -> Result<(), BlobError> {
         tracing::debug!(source = ?key, %error, "a source of a blob failed");
-        self.sources.record_failure(now, key);
+        self.sources.record_failure(now, key, called_at);
         match (key, error) {
             (_, error @ BlobError::Io(_)) | (SourceKey::Host, error @ BlobError::InvalidData(_)) => return Err(error),
             (SourceKey::Host, error) => return self.check_host_failure(now, error),
             (SourceKey::Member { node_id, .. }, BlobError::InvalidData(cause)) if self.sources.get(key).is_some() => {
                 tracing::warn!(peer = %node_id, cause, "a peer sent corrupt data, and is no longer used for this blob");
                 self.blobs.traffic().statistics.lock().corrupt_source_count += 1;
-                self.sources.record_corruption(node_id);
-                self.remove_peer(key);
+                self.sources.ban_node(node_id).into_iter().for_each(|key| self.remove_peer(key));
             }
             _ if self.find_break(key).is_some() => self.remove_peer(key),
             _ => {}

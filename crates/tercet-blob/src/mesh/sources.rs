@@ -46,6 +46,7 @@ pub(super) struct Source {
 }
 
 struct Renewal {
+    received_at: Instant,
     due_at: Instant,
     slack: Duration,
 }
@@ -95,7 +96,11 @@ impl Sources {
         let Introduction { member_id, node_id, shared_depth, lifetime, source } = introduction;
         let (key, lifetime) = (SourceKey::Member { node_id, member_id }, lifetime.min(MAX_LIFETIME));
         let due_at = now + lifetime.mul_f64(rand::rng().random_range(RENEWAL_RANGE));
-        let renewal = Some(Renewal { due_at, slack: lifetime.mul_f64(RENEWAL_SLACK).max(MIN_RETRY_DELAY / 10) });
+        let renewal = Some(Renewal {
+            received_at: now,
+            due_at,
+            slack: lifetime.mul_f64(RENEWAL_SLACK).max(MIN_RETRY_DELAY / 10),
+        });
         if let Some(known) = self.entries.get_mut(&key) {
             (known.reference, known.renewal) = (source, renewal);
             return None;
@@ -112,9 +117,10 @@ impl Sources {
         self.picker.remove_source(key);
     }
 
-    /// Refuses later introductions of that node.
-    pub fn record_corruption(&mut self, node_id: NodeId) {
+    /// Refuses later introductions of that node, and returns its present sources.
+    pub fn ban_node(&mut self, node_id: NodeId) -> Vec<SourceKey> {
         self.corrupt_node_ids.insert(node_id);
+        self.entries.keys().copied().filter(|key| key.node_id() == Some(node_id)).collect()
     }
 
     /// An answer proves only that the source is alive, so it does not make up for a failed read.
@@ -127,7 +133,15 @@ impl Sources {
         self.picker.set_responsive(key, true);
     }
 
-    pub fn record_failure(&mut self, now: Instant, key: SourceKey) {
+    /// Ignores a call from before the latest renewal, since its reference may just have expired.
+    pub fn record_failure(&mut self, now: Instant, key: SourceKey, called_at: Instant) {
+        if self
+            .get(key)
+            .and_then(|source| source.renewal.as_ref())
+            .is_some_and(|renewal| called_at < renewal.received_at)
+        {
+            return;
+        }
         self.entries.entry(key).and_modify(|source| source.backoff = Some(Backoff::after(source.backoff, now)));
         self.picker.set_responsive(key, false);
     }

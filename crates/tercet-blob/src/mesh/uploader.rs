@@ -129,7 +129,7 @@ impl Uploader {
         let now = Instant::now();
         let output = change(&mut state, now);
         let Ok(content) = self.sender.content() else { return output };
-        state.queue.make_offers(now, &content.pieces());
+        state.queue.make_offers(now, &content.list_served_pieces());
         if !state.is_timer_running && (state.queue.has_requests() || self.admission.available_permits() == 0) {
             state.is_timer_running = true;
             tokio::spawn(self.clone().run_timer());
@@ -210,7 +210,7 @@ impl Source for SourceObject {
         Ok(Offer {
             id: reservation.as_ref().map(|reservation| reservation.id),
             piece_count: reservation.as_ref().map_or(0, |reservation| reservation.piece_count),
-            available: self.uploader.sender.content().map_err(|error| error.to_string())?.pieces().encode(),
+            available: self.uploader.sender.content().map_err(|error| error.to_string())?.list_served_pieces().encode(),
             proposed: reservation.and_then(|reservation| Some(reservation.proposed?.encode())),
             import_depth: self.uploader.import_depth.load(Relaxed),
         })

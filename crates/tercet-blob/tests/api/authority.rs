@@ -1,11 +1,15 @@
 //! Who reaches a copy, and for how long.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use tercet::{ReferenceError, Remote};
-use tercet_blob::protocol::{Joined, MAX_PEERS, SourceRef};
-use tercet_blob::{BlobConfig, BlobError, BlobRef, Blobs, Location};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tercet::{ByteStream, ReferenceError, Remote};
+use tercet_blob::protocol::*;
+use tercet_blob::{BlobConfig, BlobError, BlobHash, Blobs, Description, Location};
+use tokio::io::AsyncReadExt;
 
 use crate::support::*;
 
@@ -116,5 +120,76 @@ async fn long_lists_of_peers_and_pieces_are_refused() -> Result<()> {
     assert!(membership.introduce(vec![1], usize::MAX).await?.is_err());
     let source = gift.open_blob().await?.source.context("no source")?;
     assert!(source.read(vec![0xff; MIB].into(), None).await?.is_err());
+    Ok(())
+}
+
+/// Knows only the description, and keeps the sources of its recipients.
+struct HashOnlyBlob {
+    description: Description,
+    sources: Arc<Mutex<Vec<SourceRef>>>,
+}
+
+struct SilentSource;
+
+impl Source for SilentSource {
+    async fn greet(&self, _: tercet::Context, _: Introduction) {}
+
+    async fn request_offer(&self, _: tercet::Context, _: OfferRequest) -> Result<Offer, String> {
+        std::future::pending().await
+    }
+
+    async fn read(&self, _: tercet::Context, _: Bytes, _: Option<u64>) -> Result<ByteStream, String> {
+        Err("no pieces".into())
+    }
+
+    async fn end_offer(&self, _: tercet::Context, _: EndedOffer) {}
+}
+
+impl Blob for HashOnlyBlob {
+    async fn get_description(&self) -> Description {
+        self.description
+    }
+
+    async fn open_blob(&self, context: tercet::Context) -> OpenedBlob {
+        let source = Some(SourceRef::new(context.node(), SilentSource));
+        OpenedBlob { description: self.description, content: None, source }
+    }
+
+    async fn join(&self, _: tercet::Context, _: Location, source: Option<SourceRef>) -> Result<Joined, String> {
+        self.sources.lock().extend(source);
+        Err("no peers".into())
+    }
+}
+
+async fn count_readable_bytes(source: &SourceRef, pieces: Vec<u8>) -> usize {
+    let mut bytes = Vec::new();
+    if let Ok(Ok(mut stream)) = source.read(pieces.into(), None).await {
+        _ = stream.read_to_end(&mut bytes).await;
+    }
+    bytes.len()
+}
+
+#[tokio::test]
+async fn hash_gives_no_access_to_an_interrupted_upload() -> Result<()> {
+    let (store, directory, content) = (start_node().await?, tempfile::tempdir()?, create_content(0, 8 * MIB));
+    let path = directory.path().join("blob");
+    let (blob, _gate) = GatedStorage::host(&start_node().await?, &content, 6 * MIB).await?;
+    let upload = RunningSave::start(store.fetch(&give_blob(&blob, &store).await?), &path);
+    upload.wait_for_bytes(2 * MIB).await?;
+    upload.cancel().await;
+
+    let (stranger, sources) = (start_node().await?, Arc::<Mutex<Vec<SourceRef>>>::default());
+    let description = Description { hash: BlobHash::compute(&content), length: content.len() as u64 };
+    let blob = BlobRef::new(stranger.node(), HashOnlyBlob { description, sources: sources.clone() });
+    let _upload = RunningSave::start(store.fetch(&give_blob(&blob, &store).await?), &path);
+    wait_until(|| !sources.lock().is_empty()).await?;
+    let source = sources.lock().pop().context("no source")?;
+    let mut byte_count = 0;
+    for index in 0..64 {
+        let mut pieces = vec![0; 8];
+        pieces[index / 8] = 1 << (index % 8);
+        byte_count += count_readable_bytes(&source, pieces).await;
+    }
+    assert_eq!(byte_count, 0);
     Ok(())
 }

@@ -4,10 +4,12 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use tercet::Context;
+use parking_lot::Mutex;
+use tercet::{Context, Remote};
 use tercet_blob::protocol::{Blob, Joined, OpenedBlob, SourceRef};
 use tercet_blob::{BlobConfig, BlobError, BlobRef, Description, Location, Misbehavior, Storage};
 
@@ -65,11 +67,12 @@ async fn corrupt_host_fails_the_fetch_and_the_old_file_stays() -> Result<()> {
     Ok(())
 }
 
+/// Keeps the modification time, as `strip -p` does.
 fn overwrite_start(path: &std::path::Path) -> io::Result<()> {
     let file = File::options().write(true).open(path)?;
+    let modified_at = file.metadata()?.modified()?;
     file.write_all_at(b"secret", 0)?;
-    // The clock of a file's times can be coarse.
-    file.set_modified(SystemTime::UNIX_EPOCH)
+    file.set_modified(modified_at)
 }
 
 #[tokio::test]
@@ -150,5 +153,45 @@ async fn destination_keeps_its_link_and_permissions() -> Result<()> {
     node.fetch(&node.host_bytes(content.clone()).await?).save(&link).await?;
     assert!(link.is_symlink() && fs::read(&path)? == content);
     assert_eq!(path.metadata()?.permissions().mode() & 0o777, 0o510);
+    Ok(())
+}
+
+/// Its first write takes 2 s.
+struct SlowStorage {
+    bytes: Mutex<Vec<u8>>,
+    write_count: AtomicUsize,
+}
+
+impl Storage for SlowStorage {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        buffer.copy_from_slice(&self.bytes.lock()[offset as usize..][..buffer.len()]);
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        if self.write_count.fetch_add(1, SeqCst) == 0 {
+            std::thread::sleep(Duration::from_secs(2));
+        }
+        self.bytes.lock()[offset as usize..][..data.len()].copy_from_slice(data);
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn failed_fetch_writes_nothing_after_it_has_returned() -> Result<()> {
+    let (host, worker) = (start_node().await?, start_node().await?);
+    let storage = Arc::new(SlowStorage { bytes: Mutex::new(vec![0; MIB]), write_count: 0.into() });
+    let (revocable, revoker) = host.host_bytes(create_content(0, MIB)).await?.revocable();
+    let task = tokio::spawn(worker.fetch(&give_blob(&revocable, &worker).await?).write_to(storage.clone()));
+    wait_until(|| storage.write_count.load(SeqCst) > 0).await?;
+    revoker.revoke().await?;
+    assert!(task.await?.is_err());
+    let content = create_content(1, MIB);
+    worker
+        .fetch(&give_blob(&host.host_bytes(content.clone()).await?, &worker).await?)
+        .write_to(storage.clone())
+        .await?;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(*storage.bytes.lock() == content, "the failed fetch has overwritten the result of the next one");
     Ok(())
 }

@@ -97,7 +97,7 @@ async fn partial_files_of_format_1_are_continued() -> Result<()> {
         );
     }
     fs::write(stem.with_extension("tree"), tree)?;
-    fs::write(stem.with_extension("data"), &content[..2 * BLOCK])?;
+    fs::write(stem.with_extension("0123456789abcdef.data"), &content[..2 * BLOCK])?;
     assert_eq!(complete_fetch(&content, &directory.path().join("blob")).await?, 6 * BLOCK as u64);
     Ok(())
 }
@@ -167,4 +167,26 @@ async fn process_removes_the_partial_files_that_it_has_abandoned() -> Result<()>
     let (recipient, directory) = (start_node_with(config).await?, tempfile::tempdir()?);
     interrupt_fetch(&recipient, &create_content(0, LENGTH), &directory.path().join("blob")).await?;
     wait_until(|| directory.path().read_dir().is_ok_and(|entries| entries.count() == 0)).await
+}
+
+/// A worker clears its job directory and starts another job, while the fetch of the first still runs.
+#[tokio::test]
+async fn save_never_commits_the_partial_file_of_another_fetch() -> Result<()> {
+    let (host, worker, root) = (start_node().await?, start_node().await?, tempfile::tempdir()?);
+    let (directory, path) = (root.path().join("job"), root.path().join("job/input"));
+    let (first_content, second_content) = (create_content(0, 8 * MIB), create_content(1, 8 * MIB));
+    fs::create_dir(&directory)?;
+    let (first_blob, first_gate) = GatedStorage::host(&host, &first_content, 6 * MIB).await?;
+    let first = RunningSave::start(worker.fetch(&give_blob(&first_blob, &worker).await?), &path);
+    first.wait_for_bytes(MIB).await?;
+    fs::remove_dir_all(&directory)?;
+    fs::create_dir(&directory)?;
+    let (second_blob, _second_gate) = GatedStorage::host(&host, &second_content, 6 * MIB).await?;
+    let second = RunningSave::start(worker.fetch(&give_blob(&second_blob, &worker).await?), &path);
+    second.wait_for_bytes(MIB).await?;
+    drop(first_gate);
+    let result = first.join().await?;
+    let actual = fs::read(&path).ok();
+    assert!(actual.as_ref().is_none_or(|actual| *actual == first_content), "wrong file after {result:?}");
+    Ok(())
 }
