@@ -159,12 +159,14 @@ impl Store {
     /// A corrupt or unreadable blob is reported as missing, so that the client uploads or builds it again.
     pub async fn read_blob(&self, digest: Digest, offset: u64) -> Result<ByteStream> {
         let (store, path) = (self.clone(), self.locate_file(digest));
+        let options = FileOptions::new().range(offset.min(digest.size)..digest.size);
         let verify_file = move || {
             let Some(inode) = store.inspect_blob(digest)? else { return Err(BuildError::Missing(vec![digest])) };
-            match File::open(&path).and_then(|file| Digest::hash_reader(digest.function, &file)) {
-                Ok(actual_digest) if actual_digest == digest => {
+            match File::open(&path).and_then(|file| Ok((Digest::hash_reader(digest.function, &file)?, file))) {
+                Ok((actual_digest, file)) if actual_digest == digest => {
                     store.damaged_paths.lock().remove(&path);
-                    return Ok(path);
+                    // The receiver cannot verify a range, so its stream must detect a change of this file.
+                    return Ok((offset > 0).then(|| options.create_stream(file)).transpose()?);
                 }
                 Ok(_) => store.discard_blob(path, inode, None),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -173,8 +175,10 @@ impl Store {
             }
             Err(BuildError::Missing(vec![digest]))
         };
-        let path = self.access_files(verify_file).await?;
-        Ok(FileOptions::new().range(offset.min(digest.size)..digest.size).immutable(true).open(path).await?)
+        match self.access_files(verify_file).await? {
+            Some(range_stream) => Ok(range_stream),
+            None => Ok(options.immutable(true).open(self.locate_file(digest)).await?),
+        }
     }
 
     /// Stores `data` as the blob `digest`. A stream that fails, or has another digest, stores nothing.
@@ -375,6 +379,18 @@ mod tests {
             tokio::time::timeout(Duration::from_secs(30), store.find_blobs(vec![digest])).await
         });
         assert_eq!(search.unwrap().unwrap(), [digest]);
+    }
+
+    #[tokio::test]
+    async fn range_fails_if_its_blob_is_damaged_after_the_verification() {
+        let (directory, digest) = (tempfile::tempdir().unwrap(), Digest::hash_bytes(HashFunction::Sha256, b"right"));
+        let store = Store::open(directory.path()).unwrap();
+        store.write_blob(digest, tercet::Bytes::from("right").into()).await.unwrap();
+        let mut stream = store.read_blob(digest, 1).await.unwrap();
+        fs::write(store.locate_file(digest), "wrong").unwrap();
+        // The clock of a file's times can be coarse.
+        File::open(store.locate_file(digest)).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        tokio::io::copy_buf(&mut stream, &mut tokio::io::sink()).await.unwrap_err();
     }
 
     #[test]
