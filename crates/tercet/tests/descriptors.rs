@@ -1,11 +1,12 @@
 //! Peers that ask a host for more files than it has descriptors. The test lowers the limit of its process.
 
-use std::fs::File;
-use std::path::PathBuf;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
-use futures_util::{FutureExt, StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tercet::{ByteStream, Bytes, FileOptions, Node, Uri};
 
@@ -95,10 +96,50 @@ async fn peer_that_asks_for_more_files_than_there_are_descriptors_waits() -> Res
         greedy_store.save(index.to_string(), ByteStream::from_stream(data))
     }));
     while host.statistics().incoming_call_count < DESCRIPTOR_LIMIT {
-        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        tokio::time::sleep(Duration::from_millis(5)).await;
     }
     download_files(&other_store, 5, 1).await?;
     drop(end_sender);
     assert_eq!(try_join_all(uploads).await?, vec![Ok(4); CALL_COUNT]);
+
+    replace_closed_file(directory.path()).await?;
+    copy_immutable_files(&greedy_store).await.context("saves of immutable files")?;
+    open_files_before_reading(&greedy_store, &other_store).await.context("results before reads")
+}
+
+/// Most file systems give the new file the inode number of the removed one.
+async fn replace_closed_file(directory: &Path) -> Result<()> {
+    let (options, path) = (FileOptions::new().immutable(true), directory.join("replaced"));
+    let _open_streams = try_join_all((0..DESCRIPTOR_LIMIT).map(|_| options.open(directory.join("artifact")))).await?;
+    fs::write(&path, "old")?;
+    let mut stream = options.open(&path).await?;
+    // The clock of a file's times can be coarse.
+    tokio::time::sleep(Duration::from_millis(30)).await;
+    fs::remove_file(&path)?;
+    fs::write(&path, "new")?;
+    assert!(stream.chunk().await.unwrap_err().to_string().contains("was replaced"));
+    Ok(())
+}
+
+/// The saves take their peer's whole share, and wait for files that must be opened again.
+async fn copy_immutable_files(store: &StoreRef) -> Result<()> {
+    let mut streams = Vec::new();
+    for result in try_join_all((0..CALL_COUNT).map(|_| store.open(1, true))).await? {
+        streams.extend(result.map_err(anyhow::Error::msg)?);
+    }
+    let uploads = streams.into_iter().rev().map(|stream| store.save("copy".into(), ByteStream::from_stream(stream)));
+    assert_eq!(try_join_all(uploads).await?, vec![Ok(FILE_BYTES); CALL_COUNT]);
+    Ok(())
+}
+
+/// The caller needs more than its share before it reads, but the process has that many descriptors.
+async fn open_files_before_reading(store: &StoreRef, other_store: &StoreRef) -> Result<()> {
+    const FILE_COUNT: usize = DESCRIPTOR_LIMIT * 3 / 5;
+    for concurrency in [FILE_COUNT, 1] {
+        let calls = stream::iter(0..FILE_COUNT).map(|_| store.open(1, false)).buffered(concurrency);
+        let results: Vec<_> = calls.try_collect().await?;
+        download_files(other_store, 5, 1).await?;
+        try_join_all(results.into_iter().map(read_streams)).await?;
+    }
     Ok(())
 }

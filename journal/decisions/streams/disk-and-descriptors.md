@@ -38,5 +38,7 @@ remembers that caller, and a save finds it through any wrapper by the same obser
 - **Rejected:** using the number of a new descriptor as the count of open ones. It sees the application's too, but holes make it meaningless under churn.
 - **Calls that need several files** would deadlock, each holding one. If such calls never waited, a burst would exceed the budget by their number of files. So one
   call of each peer at a time is exempt.
+- **Added after an independent test:** [loans to a stalled peer](../../bugs/file-streams/results-before-reads.md), and
+  [permits for single reads](../../bugs/file-streams/reopen-deadlock.md).
 - **Outside a handler**, `open` never waits: the program may be collecting files for one message.
 - **Cost:** one peer gets 171 threads instead of 512, so its own saves take longer on a disk whose synchronizations overlap perfectly.

@@ -1,4 +1,4 @@
-//! The file descriptors of streams: how many a peer's calls may hold, and where they are closed.
+//! The file descriptors of streams: which permit each needs, and where they are closed.
 
 use std::fs::{File, Metadata};
 use std::io;
@@ -6,32 +6,20 @@ use std::ops::Deref;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::io::Errno;
-use rustix::process::{Resource, getrlimit};
-use tercet_proto::RacyLazy;
 use tokio::runtime::Handle;
 
 use super::blocking::{run_job, spawn_job};
-use super::peer_semaphore::{Demand, PeerSemaphore, Permit};
-use crate::process_local::ProcessLocal;
+use super::descriptor_budget::Budget;
+use super::peer_semaphore::{Demand, Permit};
 
 /// The kernel frees a removed file of this length in well under a millisecond.
 pub(super) const MAX_INLINE_CLOSE_BYTES: u64 = 1024 * 1024;
 /// Nothing reports that a connection or the application has closed a descriptor.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-
-static BUDGET: RacyLazy<ProcessLocal<Budget>> = RacyLazy::new(ProcessLocal::new);
-
-#[derive(Default)]
-struct Budget {
-    semaphore: PeerSemaphore,
-    /// The files that are open under a permit, and so will be closed.
-    open_count: AtomicUsize,
-}
 
 /// A file that is closed on another thread if that frees its content, which takes about a second for 4 GB.
 pub(super) struct OpenFile {
@@ -53,9 +41,14 @@ impl OpenFile {
         open_file: impl Fn() -> F,
     ) -> io::Result<(Self, T)> {
         let Some(demand) = demand else { return open_file().await.map(|(file, value)| (Self::new(file), value)) };
-        let limit = getrlimit(Resource::Nofile).current.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX);
-        let budget = BUDGET.get();
-        let permit = budget.semaphore.acquire(limit.div_ceil(2), demand).await;
+        Self::open_with_permit(Budget::get().acquire(demand).await, open_file).await
+    }
+
+    async fn open_with_permit<T, F: Future<Output = io::Result<(File, T)>>>(
+        permit: Permit,
+        open_file: impl Fn() -> F,
+    ) -> io::Result<(Self, T)> {
+        let budget = Budget::get();
         loop {
             match open_file().await {
                 Ok((file, value)) => {
@@ -74,17 +67,17 @@ impl OpenFile {
 
     /// Opens `path` for reading, like [`Self::open`].
     pub(super) async fn open_path(demand: Option<Demand>, path: Arc<Path>) -> io::Result<(Self, Metadata)> {
-        let open_file = |path| File::open(path).and_then(|file| file.metadata().map(|metadata| (file, metadata)));
-        let start_job = || {
-            let path = path.clone();
-            run_job(move |_| open_file(path))
-        };
-        Self::open(demand, start_job).await
+        Self::open(demand, || open_for_reading(path.clone())).await
+    }
+
+    /// Opens `path` for one read. The result must then be dropped, unless it [is spare](Self::is_spare).
+    pub(super) async fn reopen_path(demand: Demand, path: Arc<Path>) -> io::Result<(Self, Metadata)> {
+        Self::open_with_permit(Budget::get().acquire_for_read(demand).await, || open_for_reading(path.clone())).await
     }
 
     /// Whether descriptors are plentiful, so that a file which could be opened again may stay open.
     pub(super) fn is_spare(&self) -> bool {
-        self.permit.as_ref().is_none_or(Permit::is_spare)
+        self.permit.as_ref().is_none_or(|permit| Budget::get().is_spare(permit))
     }
 
     /// Returns `None` if the file is shared.
@@ -104,7 +97,7 @@ impl Deref for OpenFile {
 impl Drop for OpenFile {
     fn drop(&mut self) {
         if self.permit.is_some() {
-            BUDGET.get().open_count.fetch_sub(1, Relaxed);
+            Budget::get().open_count.fetch_sub(1, Relaxed);
         }
         let Some(file) = self.file.take().and_then(Arc::into_inner) else { return };
         if file.metadata().is_ok_and(|metadata| metadata.nlink() == 0 && metadata.len() > MAX_INLINE_CLOSE_BYTES) {
@@ -116,6 +109,10 @@ impl Drop for OpenFile {
             }
         }
     }
+}
+
+async fn open_for_reading(path: Arc<Path>) -> io::Result<(File, Metadata)> {
+    run_job(move |_| File::open(path).and_then(|file| file.metadata().map(|metadata| (file, metadata)))).await
 }
 
 fn is_lack_of_descriptors(error: &io::Error) -> bool {

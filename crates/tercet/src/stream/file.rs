@@ -7,6 +7,7 @@ use std::panic::catch_unwind;
 use std::path::Path;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -46,9 +47,12 @@ enum FileHandle {
     Closed(Arc<ClosedFile>),
 }
 
+/// The device, the inode, and the time of creation, since a new file can get the inode of a removed one.
+type Identity = (u64, u64, Option<SystemTime>);
+
 struct ClosedFile {
     path: Arc<Path>,
-    identity: (u64, u64),
+    identity: Identity,
     demand: Demand,
 }
 
@@ -243,8 +247,7 @@ impl FileHandle {
 
 impl ClosedFile {
     async fn open(&self) -> io::Result<OpenFile> {
-        let (file, metadata) =
-            OpenFile::open_path(Some(Demand { request: None, ..self.demand }), self.path.clone()).await?;
+        let (file, metadata) = OpenFile::reopen_path(self.demand, self.path.clone()).await?;
         match get_identity(&metadata) == self.identity {
             true => Ok(file),
             false => Err(io::Error::other("the file was declared immutable, but was replaced during its stream")),
@@ -252,8 +255,8 @@ impl ClosedFile {
     }
 }
 
-fn get_identity(metadata: &Metadata) -> (u64, u64) {
-    (metadata.dev(), metadata.ino())
+fn get_identity(metadata: &Metadata) -> Identity {
+    (metadata.dev(), metadata.ino(), metadata.created().ok())
 }
 
 /// Reads from the page cache on the calling thread, whose CPU cache then holds the bytes for their encryption.

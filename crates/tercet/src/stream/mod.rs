@@ -5,6 +5,7 @@ mod buffer;
 mod caller;
 mod counted;
 mod descriptor;
+mod descriptor_budget;
 mod disk_queue;
 mod file;
 mod file_check;
@@ -119,7 +120,7 @@ impl ByteStream {
     /// selects a range, or declares the file immutable.
     ///
     /// In a handler, it waits while the caller's streams hold their share of the process's file descriptors: a third of
-    /// them, if no other peer holds any. The wait counts against the call's timeout.
+    /// them, if no other peer holds any, and up to seven eighths if the caller reads none. The wait counts against the call's timeout.
     ///
     /// ```
     #[doc = include_str!("../../tests/doctest-prelude.txt")]

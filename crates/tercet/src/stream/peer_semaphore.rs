@@ -38,6 +38,7 @@ pub(super) struct Permit {
 #[derive(Default)]
 struct State {
     capacity: usize,
+    /// Excludes borrowed permits.
     held_count: usize,
     next_ticket: u64,
     accounts: FxHashMap<Peer, Account>,
@@ -48,6 +49,12 @@ struct State {
 #[derive(Default)]
 struct Account {
     held_count: usize,
+    /// The part of `held_count` that is beyond the capacity. It is returned first.
+    borrowed_count: usize,
+    /// How many more permits it may borrow.
+    credit: usize,
+    /// Whether it has released a permit since the latest search for a stalled peer.
+    has_released: bool,
     held_counts_by_request: FxHashMap<RequestKey, usize>,
     /// The one call that may exceed the share. Calls that each hold a permit and need another would otherwise deadlock.
     exempt_request: Option<RequestKey>,
@@ -80,9 +87,35 @@ impl PeerSemaphore {
         _ = receiver.await;
         permit
     }
+
+    pub(super) fn has_waiters(&self) -> bool {
+        self.0.lock().accounts.values().any(|account| !account.waiters.is_empty())
+    }
+
+    /// Lends up to `count_available()` permits beyond the capacity to one peer that holds permits, waits, and has released none
+    /// since the previous call. A peer whose waiters need more gets none, since it would stall again.
+    pub(super) fn lend_to_stalled_peer(&self, count_available: impl FnOnce() -> usize) {
+        let available_count = self.0.lock().accounts.values().any(Account::is_stalled).then(count_available);
+        let state = &mut *self.0.lock();
+        let stalled_accounts = state.accounts.iter().filter(|(_, account)| account.is_stalled());
+        let demands = stalled_accounts.map(|(peer, account)| (account.count_demand(), *peer));
+        if let (Some((demand, peer)), Some(credit)) = (demands.min_by_key(|(demand, _)| *demand), available_count)
+            && demand <= credit
+        {
+            for (other_peer, account) in &mut state.accounts {
+                account.credit = if *other_peer == peer { credit } else { 0 };
+            }
+            state.grant_permits(peer);
+        }
+        state.accounts.values_mut().for_each(|account| account.has_released = false);
+    }
 }
 
 impl Permit {
+    pub(super) fn belongs_to(&self, semaphore: &PeerSemaphore) -> bool {
+        std::ptr::eq(self.semaphore, semaphore)
+    }
+
     /// Whether at most half of the capacity is in use.
     pub(super) fn is_spare(&self) -> bool {
         let state = self.semaphore.0.lock();
@@ -102,10 +135,7 @@ impl Drop for Permit {
         let account = state.accounts.get_mut(&peer).expect("an account outlives its permits and waiters");
         match account.waiters.binary_search_by_key(&self.ticket, |waiter| waiter.ticket) {
             Ok(index) => drop(account.waiters.remove(index)),
-            Err(_) => {
-                account.release(self.demand);
-                state.held_count -= self.demand.count;
-            }
+            Err(_) => state.held_count -= account.release(self.demand),
         }
         if account.held_count == 0 && !account.is_queued {
             state.accounts.remove(&peer);
@@ -135,11 +165,30 @@ impl State {
                 self.accounts.remove(&peer);
             }
         }
-        self.held_count += self.accounts.get_mut(&changed_peer).map_or(0, Account::grant_to_exempt_request);
+        if let Some(account) = self.accounts.get_mut(&changed_peer) {
+            account.grant_on_credit();
+            self.held_count += account.grant_to_exempt_request();
+        }
     }
 }
 
 impl Account {
+    fn is_stalled(&self) -> bool {
+        self.held_count > 0 && !self.waiters.is_empty() && !self.has_released
+    }
+
+    fn count_demand(&self) -> usize {
+        self.waiters.iter().map(|waiter| waiter.demand.count).sum()
+    }
+
+    fn grant_on_credit(&mut self) {
+        while self.waiters.front().is_some_and(|waiter| waiter.demand.count <= self.credit)
+            && let Some(count) = self.grant(0)
+        {
+            (self.credit, self.borrowed_count) = (self.credit - count, self.borrowed_count + count);
+        }
+    }
+
     /// Returns the number of permits that the waiter at `index` has received.
     fn grant(&mut self, index: usize) -> Option<usize> {
         let Waiter { demand, sender, .. } = self.waiters.remove(index)?;
@@ -170,11 +219,18 @@ impl Account {
         }
     }
 
-    fn release(&mut self, demand: Demand) {
-        self.held_count -= demand.count;
-        let Some(request) = demand.request else { return };
+    /// Returns the number of permits that were not borrowed.
+    fn release(&mut self, demand: Demand) -> usize {
+        let repaid_count = demand.count.min(self.borrowed_count);
+        (self.held_count, self.borrowed_count) = (self.held_count - demand.count, self.borrowed_count - repaid_count);
+        self.has_released = true;
+        demand.request.inspect(|&request| self.release_from_request(request, demand.count));
+        demand.count - repaid_count
+    }
+
+    fn release_from_request(&mut self, request: RequestKey, count: usize) {
         let held_count = self.held_counts_by_request.get_mut(&request).expect("a granted permit is counted");
-        *held_count -= demand.count;
+        *held_count -= count;
         if *held_count == 0 {
             self.held_counts_by_request.remove(&request);
             self.exempt_request.take_if(|exempt_request| *exempt_request == request);
@@ -224,6 +280,23 @@ mod tests {
         acquisitions[0].drain(..2);
         assert_eq!(acquisitions.each_mut().map(|own| count_granted(own)).iter().sum::<usize>(), CAPACITY);
         assert_eq!((count_granted(&mut acquisitions[0]), count_granted(&mut acquisitions[3])), (4, 1));
+        drop(acquisitions);
+        let state = semaphore.0.lock();
+        assert_eq!((state.held_count, state.accounts.len(), state.queue.len()), (0, 0, 0));
+    }
+
+    #[test]
+    fn stalled_peer_borrows_only_if_all_its_waiters_fit_and_leaves_the_shares_of_others() {
+        let (semaphore, [peer, other_peer, ..]) = create_semaphore_and_peers();
+        let mut acquisitions = start_acquisitions(semaphore, peer, 0..17);
+        acquisitions.remove(0);
+        // It has just released a permit, then its waiters do not fit, and then they do.
+        for (available_count, expected_count) in [(100, 6), (9, 6), (12, 16)] {
+            semaphore.lend_to_stalled_peer(|| available_count);
+            assert_eq!(count_granted(&mut acquisitions), expected_count, "available_count={available_count}");
+        }
+        assert_eq!(count_granted(&mut start_acquisitions(semaphore, peer, 20..30)), 2);
+        assert_eq!(count_granted(&mut start_acquisitions(semaphore, other_peer, 0..10)), 2);
         drop(acquisitions);
         let state = semaphore.0.lock();
         assert_eq!((state.held_count, state.accounts.len(), state.queue.len()), (0, 0, 0));
