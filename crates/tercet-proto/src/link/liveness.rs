@@ -24,8 +24,12 @@ const OVERLAPPING_PING_INTERVAL: Duration = scale(PROBE_INTERVAL, 1, 4);
 const MAX_UNPACED_LINKS: u32 = 8192;
 /// What each further awaited peer adds to the interval of all.
 const MIN_PING_SPACING: Duration = scale(PROBE_INTERVAL, 1, MAX_UNPACED_LINKS);
+/// A renewal may be this fraction of its interval early.
+const ALIGNMENT_DIVISOR: u32 = 32;
 /// With fewer links, a node's own renewals rarely share a wake-up.
 const MIN_BATCHING_LINK_COUNT: u32 = 64;
+/// The renewals of up to twice this many links share one phase.
+const MAX_BATCHING_LINK_COUNT_LOG2: u8 = 11;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum PeerStatus {
@@ -170,6 +174,19 @@ impl Liveness {
             if transport.link_count < MIN_BATCHING_LINK_COUNT { remote.wrapping_sub(local) } else { 0 };
     }
 
+    /// Divides the renewals of a peer's links among several phases, so that a batch fits a socket buffer of 208 KiB. Call it
+    /// after `align_renewals`.
+    pub fn spread_renewals(&mut self, peer_link_count_log2: u8) {
+        let phase_count_log2 = peer_link_count_log2.saturating_sub(MAX_BATCHING_LINK_COUNT_LOG2).min(8);
+        if phase_count_log2 > 0 {
+            // The jitter of the interval is the link's random number.
+            let (interval, index) =
+                (self.renewal_interval.to_duration(), self.renewal_interval.0.get() % (1 << phase_count_log2));
+            let step = (1u64 << count_alignment_bits(interval / ALIGNMENT_DIVISOR)) >> phase_count_log2;
+            self.renewal_phase = self.renewal_phase.wrapping_add(index.wrapping_mul(step as u32));
+        }
+    }
+
     pub fn set_keep_alive_interval(&mut self, interval: Option<Duration>) {
         self.keep_alive_interval =
             interval.map(|interval| interval.max(PROBE_INTERVAL).min(self.renewal_interval.to_duration()).into());
@@ -281,7 +298,7 @@ impl Liveness {
         let renewal_interval = self.renewal_interval.to_duration().saturating_sub(4 * self.get_round_trip());
         let interval = self.keep_alive_interval.map_or(renewal_interval, Millis::to_duration).min(renewal_interval)
             * if self.is_unused { 2 } else { 1 };
-        let renewal = align_deadline(self.last_arrival + interval, interval / 32, self.renewal_phase);
+        let renewal = align_deadline(self.last_arrival + interval, interval / ALIGNMENT_DIVISOR, self.renewal_phase);
         let Some(awaiting_since) = self.awaiting_since else { return renewal };
         let probe_interval = Duration::from_millis(self.probe_interval_ms.into());
         if self.last_arrival < awaiting_since {
@@ -294,8 +311,12 @@ impl Liveness {
     }
 }
 
+fn count_alignment_bits(tolerance: Duration) -> u32 {
+    (tolerance.as_nanos() as u64).max(1).ilog2()
+}
+
 /// Rounds `deadline` down by less than `tolerance`, so that one wake-up serves many links.
 fn align_deadline(deadline: Time, tolerance: Duration, phase: u32) -> Time {
-    let (nanos, bit_count) = ((deadline - Time::ZERO).as_nanos() as u64, (tolerance.as_nanos() as u64).max(1).ilog2());
+    let (nanos, bit_count) = ((deadline - Time::ZERO).as_nanos() as u64, count_alignment_bits(tolerance));
     Time::ZERO + Duration::from_nanos(nanos.saturating_sub(nanos.wrapping_add(phase.into()) & ((1 << bit_count) - 1)))
 }

@@ -200,7 +200,10 @@ impl Link {
             }
             Frame::SizeProbe(token) => self.acks.record_size_probe(token),
             Frame::Progress => self.connection.activity_mut().record_slow_progress(),
-            Frame::LinkCount(log2) => self.datagram.peer_link_count_log2 = log2,
+            Frame::LinkCount(log2) => {
+                self.datagram.peer_link_count_log2 = log2;
+                self.liveness.spread_renewals(log2);
+            }
             Frame::Congested => self.is_peer_congested = true,
             Frame::ImmediateAck => self.acks.is_urgent = true,
             Frame::Connection(signal) => self.connection.set_peer_signal(Some(signal)),

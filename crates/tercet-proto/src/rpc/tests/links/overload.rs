@@ -82,6 +82,24 @@ fn repeat_a_message_to_a_peer_with_many_links_once_until_its_queue_can_have_drai
     assert_eq!(network.datagram_count, 2);
 }
 
+#[test]
+fn renew_in_smaller_batches_at_a_host_with_many_links() {
+    let batch_counts = [0, 32_768].map(|other_count| {
+        let mut network = Network::create_star(&Config::default(), 100);
+        network.nodes[HOST].transport.0.transport.link_count += other_count;
+        (1..=100).for_each(|client| network.link(client, HOST).probe());
+        network.run_for(7000);
+        network.datagram_count = 0;
+        let mut byte_counts = std::collections::BTreeSet::new();
+        network.run_until(|network| {
+            byte_counts.insert(network.statistics(HOST).counters.bytes_sent);
+            network.datagram_count == 200
+        });
+        byte_counts.len()
+    });
+    assert!(batch_counts[1] > 3 * batch_counts[0], "batch_counts={batch_counts:?}");
+}
+
 /// Returns a pair whose host awaits the client and `other_count` further peers.
 fn create_awaiting_pair(other_count: u32) -> Network {
     let mut network = Network::create_pair(0);
