@@ -37,7 +37,7 @@ pub fn select_partition(packet: &[u8], partition_count: usize) -> Option<usize> 
 }
 
 /// Returns the partition that `select_partition` chooses for the first messages of `initiator`.
-pub(crate) fn select_accepting_partition(initiator: crate::NodeId, partition_count: u8) -> u8 {
+pub fn select_accepting_partition(initiator: crate::NodeId, partition_count: u8) -> u8 {
     initiator.as_bytes()[0] % partition_count
 }
 

@@ -58,6 +58,7 @@ mod nested_error;
 mod node;
 mod object;
 mod own_thread;
+mod partition_lock;
 mod payload;
 mod prerequisites;
 mod process_local;

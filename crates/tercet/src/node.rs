@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use tercet_proto::select_accepting_partition;
+
 pub use crate::driver::ShutdownReport;
 use crate::driver::Supervisor;
 use crate::shared::Shared;
@@ -89,7 +91,8 @@ impl Node {
 
     /// Obtains a reference to a published object, and waits for the host to confirm it.
     pub async fn connect<R: Remote>(&self, uri: &Uri) -> Result<R, ReferenceError> {
-        let reference = Reference::new_observed(self, self.shared().update(|state| state.endpoint.connect(uri)));
+        let node = self.select_partition(uri.node_id());
+        let reference = Reference::new_observed(&node, node.shared().update(|state| state.endpoint.connect(uri)));
         reference.ready().await?;
         let actual = reference.inspect(|handle| handle.interface().unwrap_or_default().to_owned());
         InterfaceSummary(R::__SUMMARY.into()).check_compatibility(&InterfaceSummary(actual.into()))?;
@@ -100,9 +103,10 @@ impl Node {
     ///
     /// The reference can be called at once. If the host refuses the certificate, [`Remote::ready`] returns the cause.
     pub fn redeem<R: Remote>(&self, certificate: Certificate) -> R {
+        let node = self.select_partition(certificate.object_id().host());
         R::from_reference(Reference::new_observed(
-            self,
-            self.shared().update(|state| state.endpoint.redeem(certificate)),
+            &node,
+            node.shared().update(|state| state.endpoint.redeem(certificate)),
         ))
     }
 
@@ -211,6 +215,15 @@ impl Node {
     #[inline]
     pub(crate) fn supervisor(&self) -> &Arc<Supervisor> {
         &self.0.guard.0
+    }
+
+    /// Returns a handle of the partition that accepts the sessions of `host`, and so also has those that this node starts.
+    fn select_partition(&self, host: NodeId) -> Self {
+        let partition_count = self.supervisor().partitions.len() as u8;
+        if partition_count == 1 || host == self.id() {
+            return self.clone();
+        }
+        self.downgrade().with_partition(select_accepting_partition(host, partition_count).into()).upgrade()
     }
 
     pub(crate) fn downgrade(&self) -> WeakNode {

@@ -9,7 +9,7 @@ use tercet_proto::{Gift, Prerequisite, RacyLazy, ReferenceHandle, ReferenceId};
 use crate::attempt::Attempt;
 use crate::context::CallLifetime;
 use crate::telemetry::observe_handoff;
-use crate::{Grant, Metadata, Node, NodeId, ReferenceError, Remote, Revoker};
+use crate::{Grant, Metadata, Node, ReferenceError, Remote, Revoker};
 
 /// A reference to an object with any interface. Each generated reference type wraps one.
 ///
@@ -110,16 +110,6 @@ impl Reference {
     /// Reference IDs are local to a node; another node would take this one for a different object.
     pub(crate) fn is_held_by(&self, node: &Node) -> bool {
         Arc::ptr_eq(&self.node().shared().settings, &node.shared().settings)
-    }
-
-    /// Replaces a reference of another partition by one that stands for its gift in one message of `sender`.
-    pub(crate) fn lend_to(&mut self, sender: &Node, find_recipient: impl FnOnce() -> Option<NodeId>) {
-        if !Arc::ptr_eq(self.node().shared(), sender.shared()) {
-            let recipient = find_recipient();
-            let gift = self.node().shared().update(|state| state.endpoint.lend_gift(self.to_gift(), recipient));
-            let id = sender.shared().lock().endpoint.adopt_gift(gift);
-            *self = Self::new(sender, id);
-        }
     }
 
     pub(crate) fn with_options<R: Remote>(&self, change: impl FnOnce(&mut ReferenceOptions)) -> R {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Poll, Waker};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::MutexGuard;
 use rustc_hash::FxHashMap;
 use tercet_proto::{
     ConnectionId, Endpoint, LogDeferral, LogLine, ReferenceError, ReferenceId, RevokerId, StreamId, Time,
@@ -19,12 +19,13 @@ use tokio_util::sync::CancellationToken;
 use crate::driver::{ConnectionState, Executor, Gates, Handlers, Mailbox, ObjectTable, deliver_final_events};
 use crate::log_writer::write_on_thread;
 use crate::node::WeakNode;
+use crate::partition_lock::PartitionLock;
 use crate::telemetry::{Telemetry, TimingObservers};
 use crate::waiters::CallTable;
 use crate::{Address, Config, NodeId};
 
 pub(crate) struct Shared {
-    state: Mutex<State>,
+    state: PartitionLock<State>,
     pub mailbox: Mailbox,
     pub settings: Arc<Settings>,
     pub runtime: Executor,
@@ -89,7 +90,7 @@ impl Shared {
                 connections: FxHashMap::default(),
             };
             Arc::new(Self {
-                state: Mutex::new(state),
+                state: PartitionLock::new(state),
                 mailbox,
                 settings: settings.clone(),
                 runtime: runtime.clone(),
@@ -109,6 +110,12 @@ impl Shared {
     #[inline]
     pub(crate) fn lock(&self) -> StateGuard<'_> {
         StateGuard { state: self.state.lock(), _log_deferral: self.defer_logs() }
+    }
+
+    /// Lets other threads use the state between two items of a driver's batch.
+    #[inline]
+    pub(crate) fn yield_lock(&self, guard: &mut StateGuard<'_>) {
+        self.state.yield_to_waiters(&mut guard.state);
     }
 
     /// Runs `log` so that its lines name this node, and a blocked subscriber does not block the caller for long.

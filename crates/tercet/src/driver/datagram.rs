@@ -6,7 +6,7 @@ use tercet_proto::{Endpoint, Time, Transmit, select_partition};
 
 use super::mailbox::Message;
 use super::platform::{Datagram, DatagramSocket};
-use crate::shared::{Shared, State, StateGuard};
+use crate::shared::{Shared, StateGuard};
 
 pub(super) const MAX_TRANSMITS_PER_BATCH: usize = 64;
 
@@ -37,6 +37,7 @@ pub(super) fn receive_batch<'a>(
             (state, now) = shared.lock_and_set_time();
             state
         });
+        shared.yield_lock(state);
         let is_admitted = state.handlers.overload.admit_datagram(source, contents, age, now);
         let arrival = Arrival { source, local_ip, time: now.saturating_sub(age) };
         progress.last_arrival = Some(arrival.time);
@@ -105,11 +106,14 @@ impl SendQueue {
     }
 
     /// Takes a batch from the endpoint, unless the previous one has not been sent. Returns whether it took a full one.
-    pub fn fill(&mut self, state: &mut State, now: Time, max_segments: usize) -> bool {
+    pub fn fill(&mut self, shared: &Shared, state: &mut StateGuard<'_>, now: Time, max_segments: usize) -> bool {
         if !self.is_empty() {
             return false;
         }
-        let poll_datagram = || state.endpoint.poll_datagram(&mut self.contents, max_segments);
+        let poll_datagram = || {
+            shared.yield_lock(state);
+            state.endpoint.poll_datagram(&mut self.contents, max_segments)
+        };
         self.transmits.extend(std::iter::from_fn(poll_datagram).take(MAX_TRANSMITS_PER_BATCH));
         state.handlers.overload.intake.record_transmits(&self.transmits, now);
         self.is_full()

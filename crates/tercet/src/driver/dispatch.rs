@@ -189,7 +189,7 @@ impl Dispatcher {
     }
 
     #[inline]
-    fn collect_events(&mut self, state: &mut State, poll_event: impl Fn(&mut Endpoint) -> Option<Event>) {
+    fn collect_events(&mut self, state: &mut StateGuard<'_>, poll_event: impl Fn(&mut Endpoint) -> Option<Event>) {
         while let Some(event) = poll_event(&mut state.endpoint) {
             self.yield_count = match &event {
                 Event::CallEnded { result: Ok(message), .. } if !message.references.is_empty() => REFERENCE_YIELD_COUNT,
@@ -197,6 +197,7 @@ impl Dispatcher {
                 _ => self.yield_count.max(1),
             };
             self.notifications.extend(convert_event(state, event));
+            self.node.shared().yield_lock(state);
         }
     }
 

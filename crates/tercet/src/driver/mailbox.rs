@@ -21,7 +21,7 @@ const MAX_FORWARDED_DATAGRAMS: usize = 4096;
 
 /// One partition's access to the inboxes of all partitions. It dereferences to its own.
 pub(crate) struct Mailbox {
-    pub(super) partition_index: usize,
+    pub(crate) partition_index: usize,
     pub(super) inboxes: Arc<[Inbox]>,
 }
 

@@ -266,7 +266,7 @@ impl Driver {
         // it reads would lose their answers.
         let request_batch_count = (MAX_REQUEST_BATCHES / self.read_batch_count).max(1);
         let batch_count = state.endpoint.count_pending_responses() / MAX_TRANSMITS_PER_BATCH + request_batch_count;
-        let mut has_more_datagrams = self.unsent.fill(&mut state, now, socket.max_segments());
+        let mut has_more_datagrams = self.unsent.fill(shared, &mut state, now, socket.max_segments());
         while let Some(event) = state.endpoint.poll_io_event() {
             self.dispatcher.has_woken_task = true;
             tasks.extend(handle_io_event(&self.shared, &mut state, event));
@@ -307,7 +307,7 @@ impl Driver {
                 break;
             }
             let (mut state, now) = shared.lock_and_set_time();
-            has_more_datagrams = self.unsent.fill(&mut state, now, socket.max_segments());
+            has_more_datagrams = self.unsent.fill(shared, &mut state, now, socket.max_segments());
         }
         tasks.into_iter().for_each(|task| drop(self.shared.runtime.spawn(task)));
         if is_draining {

@@ -4,11 +4,11 @@ pub(crate) mod attachment;
 mod decode;
 mod encode;
 mod format;
+mod lent_gifts;
 mod shortcut;
 #[cfg(test)]
 mod tests;
 
-use std::cell::LazyCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -19,6 +19,7 @@ use tercet_proto::{Endpoint, IncomingMessage, OutgoingMessage, StreamId};
 use self::attachment::IncomingTables;
 pub(crate) use self::decode::{MAX_SIZE_HINT, decode_buffer, decode_payload};
 pub(crate) use self::encode::Encoder;
+use self::lent_gifts::LentGifts;
 use crate::context::CallLifetime;
 use crate::shared::Shared;
 use crate::stream::{Source, spawn_sender};
@@ -61,8 +62,7 @@ impl Encoded {
     ) -> Result<Self, String> {
         if let Some(attachments) = &mut self.attachments {
             attachments.check_references(node)?;
-            let recipient = LazyCell::new(find_recipient);
-            attachments.references.iter_mut().for_each(|reference| reference.lend_to(node, || *recipient));
+            attachments.lent_gifts = LentGifts::new(&attachments.references, node, find_recipient);
         }
         Ok(self)
     }
@@ -75,6 +75,7 @@ impl Encoded {
             attachments.stream_ids = attachments.sources.iter().map(|source| source.create_stream(endpoint)).collect();
             message.streams = attachments.stream_ids.clone();
             message.references = attachments.references.iter().map(Reference::to_gift).collect();
+            attachments.lent_gifts.iter().for_each(|gifts| gifts.substitute_gifts(&mut message.references));
         }
         (message, self.attachments)
     }
@@ -84,6 +85,7 @@ impl Encoded {
 #[derive(Default)]
 pub(crate) struct Attachments {
     references: Vec<Reference>,
+    lent_gifts: Option<LentGifts>,
     sources: Vec<Source>,
     stream_ids: Vec<StreamId>,
     /// By index in `sources`.
