@@ -8,6 +8,7 @@ use crate::{SessionId, crypto};
 /// One step of a handshake. It needs no access to the endpoint, and can run on any thread.
 pub struct HandshakeJob {
     is_incoming: bool,
+    is_short: bool,
     work: Box<dyn FnOnce() -> JobOutput + Send + Sync>,
 }
 
@@ -22,7 +23,16 @@ pub(crate) enum JobOutput {
 
 impl HandshakeJob {
     pub(super) fn new(is_incoming: bool, work: impl FnOnce() -> JobOutput + Send + Sync + 'static) -> Self {
-        Self { is_incoming, work: Box::new(work) }
+        Self { is_incoming, is_short: false, work: Box::new(work) }
+    }
+
+    pub(super) fn mark_short(self) -> Self {
+        Self { is_short: true, ..self }
+    }
+
+    /// Whether the job resumes a session, and so takes less time than passing it to another thread.
+    pub fn is_short(&self) -> bool {
+        self.is_short
     }
 
     /// Whether the job answers another node's first message.

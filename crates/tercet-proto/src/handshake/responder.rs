@@ -312,7 +312,7 @@ impl Responder {
         self.resumptions.pop_front().or_else(|| match self.admission.poll(context)? {
             (attempt, Some(message)) => {
                 let answer = prepare_resumption(context, *message);
-                Some(create_job(context, attempt, answer))
+                Some(create_job(context, attempt, answer).mark_short())
             }
             (attempt, None) => {
                 let compute_key = context.shared.take_ephemeral_key();

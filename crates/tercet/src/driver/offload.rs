@@ -108,7 +108,7 @@ impl Offload {
     fn start_thread(self: &Arc<Self>) {
         let mut queue = self.queue.lock();
         if !queue.is_thread_starting
-            && queue.jobs.len() > JOBS_PER_THREAD * (queue.thread_count + 2)
+            && queue.jobs.iter().filter(|job| !job.is_short()).count() > JOBS_PER_THREAD * (queue.thread_count + 2)
             && let Ok(permit) = self.thread_permits.clone().try_acquire_owned()
         {
             queue.is_thread_starting = true;
