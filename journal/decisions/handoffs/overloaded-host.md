@@ -40,7 +40,7 @@ cannot be told so. An invitation needs no estimate.
 - An invitation is a `Retry` with a delay of zero, so the wire has not changed, and release 0.3.0 follows it.
 - Each start of a handshake invites one peer of its class while fewer than 256 are queued. That covers a round trip, and is served before anyone retransmits.
 - A timer replaces the invitations that were ignored. A peer that has given up costs one datagram.
-- New peers pass the list only while the queue is under half of that length. So if the listed ones have all given up, fresh ones get the core.
+- Once the first listed peer has waited an eighth of the timeout, new peers pass the list only while the queue is under half of that length. So if the listed ones have all given up, fresh ones get the core.
 - The first `Retry` still has a delay, in case the invitation is lost or the peer has no datagrams. It may now err high.
 - 32 resumptions in an iteration are answered at once, and the others use the same queue. A deferral does not consume the ticket.
 

@@ -70,8 +70,11 @@ impl<T> Admission<T> {
     /// Decides on a first message with a valid credential, and lists its initiator if it must wait.
     pub fn decide(&mut self, context: &Context, class: u64, initiator: NodeId, receipt: Receipt) -> Decision {
         let (is_invited, own_count) = (self.waitlist.take_invitation(class, initiator), self.count_queued(class));
-        let has_room = if !is_invited && self.waitlist.has_class(class) {
-            // It passes those that wait only if they leave the host idle.
+        let (now, timeout) = (context.now, context.config.handoff_timeout);
+        // A deferral costs three datagrams, so new initiators take free slots until others have waited long.
+        let is_list_overdue = self.waitlist.find_oldest_time(class).is_some_and(|time| time + timeout / 8 <= now);
+        let has_room = if !is_invited && is_list_overdue {
+            // It then passes them only if they leave the host idle.
             own_count < self.compute_target_count().div_ceil(2)
         } else {
             self.queued_count < self.capacity || own_count < self.capacity.div_ceil(self.classes.len() + 1)
@@ -80,7 +83,6 @@ impl<T> Admission<T> {
             self.waitlist.remove(class, initiator);
             return Decision::Admit { is_invited };
         }
-        let (now, timeout) = (context.now, context.config.handoff_timeout);
         let capacity = self.capacity.saturating_mul(WAITLIST_RATIO);
         let Some(position) = self.waitlist.insert(now, class, initiator, receipt, capacity) else {
             return Decision::Defer(timeout / 4);

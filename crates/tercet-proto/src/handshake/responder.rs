@@ -295,12 +295,12 @@ impl Responder {
         if let Some(connection) = receipt.source.connection {
             return context.pool.mark_authorized(context.now, connection);
         }
-        // A `Retry` costs about as much as a copy, so it is sent only to prevent a dial or several copies.
+        // A `Retry` costs about as much as the copies that it prevents, so it is sent only to prevent a dial.
         let (queue_delay, expected_delay) = (
             self.admission.estimate_delay(context.now, authorization.class),
             authorization.expected_delay.min(context.config.handoff_timeout / 3),
         );
-        if queue_delay >= (INITIAL_TIMEOUT / 2 + expected_delay / 3).min(4 * INITIAL_TIMEOUT) {
+        if queue_delay >= INITIAL_TIMEOUT / 2 + expected_delay / 3 {
             let delay = 2 * queue_delay + INITIAL_TIMEOUT;
             receipt.send_deferral(context, delay.min(context.config.handoff_timeout / 4));
         }

@@ -47,6 +47,11 @@ impl Waitlist {
         self.classes.contains_key(&class)
     }
 
+    /// Returns when the first initiator of `class` was deferred.
+    pub fn find_oldest_time(&self, class: u64) -> Option<Time> {
+        Some(self.classes.get(&class)?.front()?.1.listed_at)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.classes.is_empty() && self.invitations.is_empty()
     }
