@@ -18,6 +18,8 @@ pub(super) const HANDSHAKE_COST: Duration = Duration::from_micros(200);
 const WAITLIST_RATIO: usize = 16;
 /// A queue of this length outlasts a round trip, and is served before its initiators retransmit.
 pub(super) const MAX_INVITED_COUNT: usize = 256;
+/// An eighth of the default `handoff_timeout`. A host that has a longer one must not assume that its initiators do.
+const MAX_SHORT_WAIT: Duration = Duration::from_millis(1250);
 const REFILL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Whether the queue takes a first message.
@@ -71,8 +73,9 @@ impl<T> Admission<T> {
     pub fn decide(&mut self, context: &Context, class: u64, initiator: NodeId, receipt: Receipt) -> Decision {
         let (is_invited, own_count) = (self.waitlist.take_invitation(class, initiator), self.count_queued(class));
         let (now, timeout) = (context.now, context.config.handoff_timeout);
+        let short_wait = (timeout / 8).min(MAX_SHORT_WAIT);
         // A deferral costs three datagrams, so new initiators take free slots until others have waited long.
-        let is_list_overdue = self.waitlist.find_oldest_time(class).is_some_and(|time| time + timeout / 8 <= now);
+        let is_list_overdue = self.waitlist.find_oldest_time(class).is_some_and(|time| time + short_wait <= now);
         let has_room = if !is_invited && is_list_overdue {
             // It then passes them only if they leave the host idle.
             own_count < self.compute_target_count().div_ceil(2)
@@ -85,17 +88,14 @@ impl<T> Admission<T> {
         }
         let capacity = self.capacity.saturating_mul(WAITLIST_RATIO);
         let Some(position) = self.waitlist.insert(now, class, initiator, receipt, capacity) else {
-            return Decision::Defer(timeout / 4);
+            return Decision::Defer(2 * short_wait);
         };
         self.refill_at = Some(self.refill_at.unwrap_or(Time::MAX).min(now + REFILL_INTERVAL));
         // The delay matters only if no invitation arrives before. On a slower host, it grows with each copy.
         let earlier_count = position.earlier_count.saturating_mul(self.waitlist.class_count() as u64);
         let delay = HANDSHAKE_COST.saturating_mul(earlier_count.try_into().unwrap_or(u32::MAX))
             + self.estimate_delay(now, class);
-        let delay = (delay + delay / 4).max(3 * (now - position.listed_at)).max(timeout / 8);
-        // The last copy must leave time for the handshake.
-        let remaining = (position.listed_at + (timeout - timeout / 8)) - now;
-        Decision::Defer(delay.min(remaining.max(timeout / 16)))
+        Decision::Defer((delay + delay / 4).max(3 * (now - position.listed_at)).max(short_wait))
     }
 
     pub fn next_deadline(&self) -> Option<Time> {

@@ -334,7 +334,10 @@ impl Initiator {
         if Some(retry.sent_at) <= self.last_retry || !retry.has_valid_tag(&self.request.credential.key) {
             return Err(Malformed);
         }
-        let due_at = context.now + retry.delay.min(context.config.handoff_timeout);
+        // The host does not know this node's deadline. Its invitation can be lost, and cannot reach a closed connection.
+        let (timeout, remaining) = (context.config.handoff_timeout, self.deadline - context.now);
+        let max_delay = if source.connection.is_some() { remaining / 4 } else { remaining - remaining / 4 };
+        let due_at = context.now + retry.delay.min(max_delay.max(timeout / 16));
         (self.last_retry, self.transmission_count, self.retransmit_at) = (Some(retry.sent_at), 0, due_at);
         self.retransmission_timeout = self.retransmission_timeout.max(CONTROL_RETRY_INTERVAL);
         // A `Retry` in a datagram shows that no connection is needed.

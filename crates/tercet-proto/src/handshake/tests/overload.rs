@@ -88,6 +88,19 @@ fn return_without_an_invitation() {
 }
 
 #[test]
+fn return_before_the_own_deadline_whatever_the_hosts_delay() {
+    for (source, expected_ms) in
+        [(Source::datagram(ADDRESS), 7500), (Source::connection(ADDRESS, ConnectionId(0)), 2500)]
+    {
+        let [host, mut initiator] = [1, 2].map(TestNode::new);
+        let retry = packet::Retry::new(&CREDENTIAL_KEY, initiator.connect(&host), Time::ZERO, 100 * SECOND);
+        initiator.take_packet();
+        initiator.receive_packet_from(source, &Header::Retry(retry).encode_to_vec());
+        assert_eq!(initiator.next_deadline(), Some(Time::ZERO + Duration::from_millis(expected_ms)));
+    }
+}
+
+#[test]
 fn share_the_host_between_classes_that_both_have_deferred_initiators() {
     let mut stampede = Stampede::new(60);
     let later_initiators = stampede.initiators.split_off(50);
