@@ -12,6 +12,10 @@ use crate::shared::Shared;
 use crate::summary::InterfaceSummary;
 use crate::{Address, Certificate, Config, NodeId, PeerStatistics, Reference, ReferenceError, Remote, Statistics, Uri};
 
+/// A partition with fewer sessions dials every host itself. One core suffices for those, its transfers are ordered better than
+/// those of several partitions, and its gifts cross none (`journal/decisions/handoffs/cores-of-a-giver.md`).
+const MIN_SPREAD_SESSIONS: usize = if cfg!(test) { 2 } else { 256 };
+
 /// A participant in the network. It hosts objects and holds references to the objects of other nodes.
 ///
 /// Clones are handles to the same node. It runs on the tokio runtime that started it, and can be used from any thread.
@@ -217,10 +221,12 @@ impl Node {
         &self.0.guard.0
     }
 
-    /// Returns a handle of the partition that accepts the sessions of `host`, and so also has those that this node starts.
+    /// Returns a handle of the partition that is to dial `host`.
     fn select_partition(&self, host: NodeId) -> Self {
         let partition_count = self.supervisor().partitions.len() as u8;
-        if partition_count == 1 || host == self.id() {
+        let has_many_sessions =
+            || self.shared().update(|state| state.endpoint.count_started_sessions()) >= MIN_SPREAD_SESSIONS;
+        if partition_count == 1 || host == self.id() || !has_many_sessions() {
             return self.clone();
         }
         self.downgrade().with_partition(select_accepting_partition(host, partition_count).into()).upgrade()

@@ -106,6 +106,12 @@ impl Endpoint {
         self.0.transport.link_count as usize
     }
 
+    /// Like [`Endpoint::session_count`], and includes the handshakes that this partition has started or is about to start.
+    pub fn count_started_sessions(&mut self) -> usize {
+        self.0.run_tasks();
+        self.0.transport.keys_by_id.len()
+    }
+
     /// Reports how many tasks wait for the CPU to move bulk data. Call it after [`Endpoint::poll_handshake`]: while many
     /// such tasks or handshakes wait, or the socket has a backlog, the endpoint admits few transfers.
     pub fn report_cpu_backlog(&mut self, bulk_task_count: usize, has_socket_backlog: bool) {
