@@ -61,7 +61,13 @@ for each of 60,000 awaited workers is a full core.
 Nothing changes for up to 8,192 awaited peers in a partition. With more, only a peer that has answered since the latest message gets the longer
 interval, so one that is dead when it is called is still suspect within 2.5 s. Keeping that bound during long calls needs heartbeats and a cheaper path of a packet.
 
+Idle workers align their renewals to the scheduler's clock, which saves it wake-ups. With 50,000, a batch had over 1,000, and a buffer of 208 KiB
+dropped 22,000 in 9 s. From 4,096 links, they now use several phases.
+
 ## What remains
+
+In a closed loop of 256 assignments on one core, the time until the worker's handler rose from 0.5 to 6 ms at the median, at the same throughput. The
+whole cycle is 9 ms in both. The queue used to be in the scheduler's socket, behind the handler, and is now in front of it.
 
 In the simulator, a giver that needs 1 ms for a datagram, 66 times as long as a real one, takes 8.7 datagrams for an assignment, whether 400 or
 1,600 wait. Its smallest iteration of 64 requests outlasts the workers' timeouts, and they probe it over TCP. A budget of time instead of datagrams would

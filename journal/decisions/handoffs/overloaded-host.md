@@ -48,3 +48,6 @@ The simulator found three faults in the first version. An invitation with the cl
 their timeout had nearly passed. A peer whose dial overtook its datagram got no invitation. And queued peers of a slow host dialled it, because the estimate of the
 queue's delay assumed 200 µs for a handshake; it now uses the age of the first entry too. On real processes, an invited resumption that was answered at once
 invited no successor, and the host was idle for a quarter of the time.
+
+An independent test found a fourth. The delay of the first `Retry` followed the host's timeout, and the initiator obeyed it. One that used TCP or lost its invitation
+slept past its own deadline, if that was shorter or the host had accepted its connection late. It now returns after at most 3/4 of its remaining time, or 1/4 on a connection.

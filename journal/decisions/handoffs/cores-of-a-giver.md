@@ -1,0 +1,53 @@
+# A giver on several cores
+
+**Conclusion.** Passing the partition's lock on between two datagrams, and dialling from all partitions, let four cores send about 2.5 times the
+assignments of one, at best. Messages with 32 gifts still gain nothing, since each certificate is computed under the lock of another partition.
+
+## Problem
+
+A scheduler on four cores issued half the handoffs of one core, and used under two of them. Its tasks run on any thread, and lock the partition of the
+worker that they call, and that of each reference that they give. A driver held its lock for 32 datagrams or more, so a task slept, and with it every other task
+and driver of its thread. Every session that the program started was in the first partition.
+
+## Changes
+
+- A thread spins for up to 30 µs before it sleeps on the lock, and the driver lets it go first between two datagrams or events (`partition_lock.rs`).
+- A message locks each partition once for all its gifts, and its own twice instead of twice for each (`payload/lent_gifts.rs`).
+- Once a partition has 256 sessions, `connect` and `redeem` choose the partition by the host's ID.
+
+## Measurements
+
+One scheduler keeps 256 assignments in flight to 2,000 workers, with references to 400 shards. The machine was shared. In a trace, each thread of the
+scheduler was off its core for over 3 ms about 100 times a second, which is 40% of the time, and about one tick of the kernel each time. We assume that it waited
+behind idle-priority compilers. Results for four cores therefore varied by a factor of three, and the ranges overlap. They need a repetition on an idle machine.
+
+| Thousand assignments a second | No gift | 1 gift | 32 gifts |
+|---|---|---|---|
+| One core, three runs | 40 to 48 | 31 to 41 | 11 to 13 |
+| Four cores, 746687a, three runs | 63 to 147 | 30 to 69 | 5.7 to 6.7 |
+| Only the gifts in batches, five runs | 52 to 146 | 33 to 57 | 6.3 to 9.8 |
+| Also the lock, five runs | 60 to 229 | 39 to 117 | 5.0 to 10.9 |
+| Also the dials, six runs | 67 to 176 | 48 to 100 | 4.4 to 9.7 |
+
+If the scheduler dials its workers, three alternating runs do separate the variants:
+
+| Thousand assignments a second | No gift | 1 gift |
+|---|---|---|
+| One core, one run | 66 | 57 |
+| Four cores, dials from the first partition | 45 to 62 | 44 to 45 |
+| Four cores, dials from all | 76 to 146 | 63 to 106 |
+
+Two nodes on four cores each made as many calls with the new lock as with the old one, with 1 to 256 in flight.
+
+**What spreading costs.** Each partition orders only its own transfers. In `calls_keep_their_priority_on_a_long_path`, the median call took 606 ms when ten sessions
+were divided among three partitions, and 399 ms in one. A gift of a local object also travels as a placeholder if it crosses partitions. So a node with few sessions does not spread them.
+
+## What stands in the way
+
+With 32 gifts, a handoff costs 2.6 µs on one core and 7 to 8 µs on four. In the profile, spinning has a fifth, and the allocator a seventh, since one thread frees what another allocated.
+The rest is the same code with cold caches: the lender fences the gift and computes its certificate, the sender adopts and encodes it, and a message releases it at the lender. Four threads that
+do all their work under four locks, chosen at random, are busy for at most two thirds of the time.
+
+A certificate would have to be computed by the sender, from a shared copy of the key, route and fence of a reference that has no call under way. The lender must withdraw that copy before each call,
+refusal, break, release and drain report, and take over the gifts that were made from it and not sent yet. Serials need one shared counter, since a gap makes a draining host wait for its expiry.
+One certificate for all of a message's references to a host changes the same code, so we left both to one redesign.
