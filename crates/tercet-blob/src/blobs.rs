@@ -36,8 +36,8 @@ pub struct Blobs {
 struct Shared {
     config: BlobConfig,
     traffic: Arc<Traffic>,
-    /// The tasks that serve completely fetched blobs, the oldest first.
-    serving_tasks: Mutex<VecDeque<AbortHandle>>,
+    /// The tasks that serve completely fetched blobs, the oldest first, and the memory that each holds.
+    serving_tasks: Mutex<VecDeque<(AbortHandle, u64)>>,
     /// The directories whose partial files a timer will check.
     expiring_directories: Mutex<HashSet<PathBuf>>,
 }
@@ -83,7 +83,7 @@ impl Blobs {
 
     /// Stops serving the blobs that have been fetched completely, which releases their files and memory.
     pub fn stop_serving(&self) {
-        self.shared.serving_tasks.lock().drain(..).for_each(|task| task.abort());
+        self.shared.serving_tasks.lock().drain(..).for_each(|(task, _)| task.abort());
     }
 
     /// Returns the counters of all hosted and fetched blobs.
@@ -116,7 +116,7 @@ impl Blobs {
         Member::new(&self.node, location.clone(), uploader, *max_upload_rate != Some(0))
     }
 
-    pub(crate) fn serve_in_background(&self, member: Member) {
+    pub(crate) fn serve_in_background(&self, member: Member, memory_bytes: u64) {
         let (node, idle_timeout) = (self.node.clone(), self.config().serve_timeout);
         let task = tokio::spawn(async move {
             tokio::select! {
@@ -125,10 +125,15 @@ impl Blobs {
             }
         });
         let mut tasks = self.shared.serving_tasks.lock();
-        tasks.push_back(task.abort_handle());
-        tasks.retain(|task| !task.is_finished());
-        let excess_count = tasks.len().saturating_sub(self.config().max_served_blobs);
-        tasks.drain(..excess_count).for_each(|task| task.abort());
+        tasks.push_back((task.abort_handle(), memory_bytes));
+        tasks.retain(|(task, _)| !task.is_finished());
+        let (mut free_count, mut free_bytes) = (self.config().max_served_blobs, self.config().max_served_memory_bytes);
+        for (task, memory_bytes) in tasks.iter().rev() {
+            match (free_count.checked_sub(1), free_bytes.checked_sub(*memory_bytes)) {
+                (Some(count), Some(bytes)) => (free_count, free_bytes) = (count, bytes),
+                _ => task.abort(),
+            }
+        }
     }
 
     /// Removes the expired partial files in `directory` from time to time, until it has no others.

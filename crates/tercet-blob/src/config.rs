@@ -17,6 +17,8 @@ pub struct BlobConfig {
     /// The most completely fetched blobs that the node serves. Each holds its memory or two file descriptors. The oldest
     /// is dropped first. Default: 16.
     pub max_served_blobs: usize,
+    /// The most bytes that those blobs hold in memory, which the program may have dropped. Default: 1 GiB.
+    pub max_served_memory_bytes: u64,
     /// For hosted blobs, the lifetime of the references that recipients get to one another. A recipient whose gift is
     /// revoked loses its access to the others' copies within this time. At least 1 s. Default: 30 s.
     pub source_lifetime: Duration,
@@ -34,6 +36,7 @@ impl Default for BlobConfig {
             max_upload_rate: None,
             serve_timeout: Duration::from_secs(60),
             max_served_blobs: 16,
+            max_served_memory_bytes: 1 << 30,
             source_lifetime: Duration::from_secs(30),
             partial_file_lifetime: Duration::from_secs(24 * 3600),
             misbehavior: None,

@@ -136,7 +136,8 @@ impl Fetch {
             (_, Body::Inline(bytes)) => Ok(bytes),
             (description, Body::Pieces(blob, source)) => {
                 let storage = Arc::new(MemoryStorage::with_length(description.length)?);
-                self.write_pieces(description, (blob, source), storage.clone()).await?;
+                let member = self.write_pieces(description, (blob, source), storage.clone()).await?;
+                self.blobs.serve_in_background(member, description.length);
                 Ok(storage.freeze())
             }
         }
@@ -149,7 +150,10 @@ impl Fetch {
         let (description, body) = self.open(MAX_BLOB_BYTES).await?;
         match body {
             Body::Inline(bytes) => run_blocking(move || storage.write_at(0, &bytes)).await?,
-            Body::Pieces(blob, source) => self.write_pieces(description, (blob, source), storage).await?,
+            Body::Pieces(blob, source) => {
+                let member = self.write_pieces(description, (blob, source), storage).await?;
+                self.blobs.serve_in_background(member, 0);
+            }
         }
         Ok(description)
     }
@@ -227,7 +231,7 @@ impl Fetch {
         .await?;
         let member = self.download(&content, host, || file.has_waiter()).await?;
         file.clone().commit(&content, self.is_replaced.clone()).await?;
-        self.blobs.serve_in_background(member);
+        self.blobs.serve_in_background(member, 0);
         Ok(())
     }
 
@@ -236,15 +240,14 @@ impl Fetch {
         description: Description,
         host: (BlobRef, SourceRef),
         storage: Arc<dyn Storage>,
-    ) -> Result<(), BlobError> {
+    ) -> Result<Member, BlobError> {
         let content =
             Arc::new(Content::new(description, storage, create_tree_storage(Layout::new(description.length)?)?)?);
         let guard = scopeguard::guard(&content, |content| content.stop_writes());
         let result = self.download(&content, host, || false).await;
         content.seal().await?;
         ScopeGuard::into_inner(guard);
-        self.blobs.serve_in_background(result?);
-        Ok(())
+        result
     }
 
     /// Completes `content`, through as many references to the host as that takes.

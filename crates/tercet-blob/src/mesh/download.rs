@@ -100,13 +100,13 @@ impl<'a> Download<'a> {
         registration: &'a Registration,
         host_source: SourceRef,
     ) -> Self {
-        let (now, timeout) = (Instant::now(), blobs.node().config().call_timeout.saturating_add(ADMISSION_TIMEOUT));
+        let now = Instant::now();
         let mut download = Self {
             blobs,
             content,
             uploader,
             registration,
-            sources: Sources::new(now, content.layout().piece_count(), host_source.with_timeout(timeout)),
+            sources: Sources::new(now, content.layout().piece_count(), host_source),
             window: Window::new(QUEUE_DURATION, MIN_WINDOW_SIZE),
             offers: FuturesUnordered::new(),
             reads: Reads::default(),
@@ -203,7 +203,8 @@ impl<'a> Download<'a> {
             OfferRequest { missing: missing.encode(), is_import: self.sources.picker.is_import(key), ended_offer };
         let Some(source) = self.sources.get_mut(key) else { return };
         (source.requested_at, source.pending_request) = (Some(now), Some(missing));
-        let call = source.reference.request_offer(request).cancel_on_drop();
+        let timeout = self.blobs.node().config().call_timeout.saturating_add(ADMISSION_TIMEOUT);
+        let call = source.reference.with_timeout(timeout).request_offer(request).cancel_on_drop();
         self.offers.push(call.map(move |result| (key, flatten_result(result))).boxed());
     }
 

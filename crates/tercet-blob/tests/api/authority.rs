@@ -193,3 +193,18 @@ async fn hash_gives_no_access_to_an_interrupted_upload() -> Result<()> {
     assert_eq!(byte_count, 0);
     Ok(())
 }
+
+#[tokio::test]
+async fn recipient_serves_only_the_newest_blobs_within_its_limits() -> Result<()> {
+    let by_count = BlobConfig { max_served_blobs: 2, ..BlobConfig::default() };
+    for config in [by_count, BlobConfig { max_served_memory_bytes: 2 * MIB as u64, ..BlobConfig::default() }] {
+        let (host, recipient, mut blobs) = (start_node().await?, start_node_with(config).await?, Vec::new());
+        for seed in 0..4 {
+            blobs.push(host.host_bytes(create_content(seed, MIB)).await?);
+            fetch_gift(&blobs[usize::from(seed)], &recipient).await?;
+        }
+        wait_until(|| recipient.node().statistics().object_count == 2).await?;
+        assert_eq!(join_blob(&blobs[3], None).await?.introductions.len(), 1);
+    }
+    Ok(())
+}
