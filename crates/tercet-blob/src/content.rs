@@ -9,6 +9,7 @@ use bao_tree::io::sync::{self as bao, ReadAt, WriteAt};
 use bao_tree::io::{DecodeError, EncodeError};
 use parking_lot::{Mutex, RwLock};
 use tercet::__private::StagedFile;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::layout::{Layout, to_chunk_ranges};
@@ -28,6 +29,8 @@ pub(crate) struct Content {
     pieces: Mutex<PieceSet>,
     /// The pieces of an earlier fetch are never served, since this blob's host may know no more than their hash.
     recovered_pieces: PieceSet,
+    /// When a byte of any source last arrived, or else when this copy was created.
+    pub last_arrival_at: Mutex<Instant>,
     /// Each write holds a shared lock.
     is_sealed: RwLock<bool>,
     /// Present while `data` is a file that will be synchronized.
@@ -46,6 +49,7 @@ impl Content {
             tree,
             pieces,
             recovered_pieces: PieceSet::default(),
+            last_arrival_at: Mutex::new(Instant::now()),
             is_sealed: RwLock::new(false),
             staged_file: None.into(),
         })

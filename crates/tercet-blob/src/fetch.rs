@@ -24,8 +24,8 @@ use crate::{BlobError, BlobHash, BlobRef, Blobs, Description, Storage, remove_ex
 const DEFAULT_MAX_MEMORY_BYTES: u64 = 1 << 30;
 const DEFAULT_RECONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
-/// A fetch without progress for this long leaves its partial file to one that waits for it.
-const SUPERSEDE_DELAY: Duration = Duration::from_secs(1);
+/// A fetch that has received no byte for this long leaves its partial file to one that waits for it.
+const SUPERSEDE_DELAY: Duration = Duration::from_secs(3);
 
 /// A fetch that has not started. Set its options, and then call [`save`](Self::save), [`to_bytes`](Self::to_bytes) or
 /// [`write_to`](Self::write_to). Dropping their future cancels it.
@@ -114,7 +114,8 @@ impl Fetch {
     /// Stores the blob as the file `path`, which appears or is replaced only once it is whole, verified and synchronized to disk.
     ///
     /// An interrupted fetch leaves partial files in a hidden directory beside `path`, from which the next fetch of the same
-    /// content to `path` continues. Fetches to one path run one after another. Links and access rights are treated as
+    /// content to `path` continues. Fetches to one path run one after another, but one that has received
+    /// nothing for 3 s gives way, as [`BlobError::Superseded`]. Links and access rights are treated as
     /// by [`ByteStream::save`].
     pub async fn save(mut self, path: impl AsRef<Path>) -> Result<Description, BlobError> {
         let path = path.as_ref();
@@ -267,7 +268,8 @@ impl Fetch {
                     last_progress_at = Instant::now();
                     progress_callback(Progress { verified_bytes, length: layout.length() });
                 }
-                let is_superseded = last_progress_at.elapsed() >= SUPERSEDE_DELAY && has_waiter();
+                let is_superseded =
+                    last_progress_at.max(*content.last_arrival_at.lock()).elapsed() >= SUPERSEDE_DELAY && has_waiter();
                 if is_superseded { Err(BlobError::Superseded) } else { Ok(()) }
             };
             let result = download_pieces(blobs, &host.0, host.1, &mut member, content, report_progress).await;

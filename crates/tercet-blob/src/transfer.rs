@@ -128,6 +128,7 @@ impl Receiver {
             if chunk.is_empty() {
                 return Err(BlobError::InvalidData("a stream ended before its last piece".into()));
             }
+            *self.content.last_arrival_at.lock() = Instant::now();
             let byte_count = chunk.len().min(length - buffer.len());
             buffer.extend_from_slice(&chunk[..byte_count]);
             stream.consume(byte_count);

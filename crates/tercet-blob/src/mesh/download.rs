@@ -343,7 +343,9 @@ impl<'a> Download<'a> {
         let has_peers = self.sources.picker.count_responsive_peers() > 0;
         let is_overloaded =
             matches!(error, BlobError::Call(CallError::NotExecuted(Overloaded { .. } | Throttled { .. })));
-        if is_overloaded || (has_peers && now - self.last_progress_at < STALL_TIMEOUT) {
+        if is_overloaded
+            || (has_peers && now - self.last_progress_at.max(*self.content.last_arrival_at.lock()) < STALL_TIMEOUT)
+        {
             return Ok(());
         }
         if let Some(cause) = self.find_break(SourceKey::Host) {

@@ -21,8 +21,8 @@ const OFFERS_PER_WINDOW: usize = 8;
 const MAX_OFFER_BYTES: u64 = 16 << 20;
 /// A caller with an overdue offer gets no other one for this long, unless it is the only one.
 const OVERDUE_PENALTY: Duration = Duration::from_secs(2);
-/// Waiting requests, and separately open offers, of one node, which can run several fetches of the blob.
-const MAX_ENTRIES_PER_CALLER: usize = 16;
+/// The open offers of one node, which can run several fetches of the blob. The oldest is forgotten first.
+const MAX_OFFERS_PER_CALLER: usize = 16;
 /// A request precedes those that arrived this much earlier, if it is an import or its caller lacks every available piece.
 const PRIORITY_DURATION: Duration = Duration::from_millis(400);
 
@@ -77,6 +77,11 @@ impl OfferQueue {
         !self.requests.is_empty()
     }
 
+    /// Returns whether `caller` has a waiting request.
+    pub fn has_caller(&self, caller: NodeId) -> bool {
+        self.requests.iter().any(|request| request.caller == caller && !request.reply.is_closed())
+    }
+
     /// Dropping the receiver withdraws the request.
     pub fn add_request(
         &mut self,
@@ -84,14 +89,10 @@ impl OfferQueue {
         caller: NodeId,
         missing: PieceSet,
         is_import: bool,
-    ) -> Result<oneshot::Receiver<Reservation>, String> {
-        let is_waiting = |request: &&Request| request.caller == caller && !request.reply.is_closed();
-        if self.requests.iter().filter(is_waiting).count() >= MAX_ENTRIES_PER_CALLER {
-            return Err(format!("the caller already has {MAX_ENTRIES_PER_CALLER} waiting requests"));
-        }
+    ) -> oneshot::Receiver<Reservation> {
         let (reply, receiver) = oneshot::channel();
         self.requests.push(Request { caller, missing, is_import, arrived_at: now, reply });
-        Ok(receiver)
+        receiver
     }
 
     /// Answers requests for the `available` pieces while the window has room.
@@ -160,7 +161,7 @@ impl OfferQueue {
 
     fn open_offer(&mut self, now: Instant, caller: NodeId, piece_count: usize, counted_pieces: PieceSet) -> u64 {
         let indices = Vec::from_iter((0..self.offers.len()).filter(|&index| self.offers[index].caller == caller));
-        if indices.len() >= MAX_ENTRIES_PER_CALLER {
+        if indices.len() >= MAX_OFFERS_PER_CALLER {
             self.offers.remove(indices[0]);
         }
         self.next_offer_id += 1;
@@ -194,7 +195,7 @@ mod tests {
     }
 
     fn request_offer(queue: &mut OfferQueue, now: Instant, caller: NodeId) -> oneshot::Receiver<Reservation> {
-        let receiver = queue.add_request(now, caller, PieceSet::full(PIECE_COUNT), false).expect("the caller has room");
+        let receiver = queue.add_request(now, caller, PieceSet::full(PIECE_COUNT), false);
         queue.make_offers(now, &PieceSet::full(PIECE_COUNT));
         receiver
     }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tercet::{ByteStream, Context, NodeId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::offers::{OfferQueue, Reservation};
 use crate::layout::Layout;
@@ -23,6 +23,8 @@ pub(super) const OFFER_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The recipients that a host serves at a time.
 const MAX_HOST_CALLERS: usize = 24;
+/// The queued requests of one node. Those of its further fetches of the blob wait outside the queue.
+const MAX_REQUESTS_PER_CALLER: usize = 8;
 /// An admitted caller that has read nothing for this long makes room for another.
 const CALLER_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How soon an offer that has become overdue frees its part of the window.
@@ -46,6 +48,7 @@ struct State {
 
 struct AdmittedCaller {
     last_active_at: Instant,
+    request_permits: Arc<Semaphore>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -97,22 +100,28 @@ impl Uploader {
         request: OfferRequest,
     ) -> Result<Option<Reservation>, String> {
         let (caller, missing) = (context.caller(), PieceSet::decode(&request.missing, self.layout.piece_count())?);
-        if !self.state.lock().callers.contains_key(&caller) {
-            let Ok(permit) = self.admission.clone().try_acquire_owned() else {
-                // After this wait, `missing` is outdated.
-                return self.wait_for_admission(caller).await.map(|()| None);
-            };
-            self.update(|state, now| state.admit_caller(now, caller, permit));
-        }
-        let mut receiver = self.update(|state, now| {
-            request.ended_offer.inspect(|&ended| state.end_offer(now, caller, ended));
-            state.queue.add_request(now, caller, missing, request.is_import)
-        })?;
-        if let Ok(result) = timeout(OFFER_TIMEOUT, &mut receiver).await {
+        let Some(request_permits) = self.try_admit(caller) else {
+            // After this wait, `missing` is outdated.
+            return self.wait_for_admission(caller).await.map(|()| None);
+        };
+        request.ended_offer.inspect(|&ended| self.update(|state, now| state.end_offer(now, caller, ended)));
+        let deadline = Instant::now() + OFFER_TIMEOUT;
+        let Ok(_permit) = timeout_at(deadline, request_permits.acquire()).await else { return Ok(None) };
+        let mut receiver = self.update(|state, now| state.queue.add_request(now, caller, missing, request.is_import));
+        if let Ok(result) = timeout_at(deadline, &mut receiver).await {
             return Ok(result.ok());
         }
         receiver.close();
         Ok(receiver.try_recv().ok())
+    }
+
+    /// Returns the caller's permits for requests, unless it must wait for admission.
+    fn try_admit(&self, caller: NodeId) -> Option<Arc<Semaphore>> {
+        let mut state = self.state.lock();
+        if !state.callers.contains_key(&caller) {
+            state.admit_caller(Instant::now(), caller, self.admission.clone().try_acquire_owned().ok()?);
+        }
+        Some(state.callers[&caller].request_permits.clone())
     }
 
     async fn wait_for_admission(self: &Arc<Self>, caller: NodeId) -> Result<(), String> {
@@ -150,7 +159,8 @@ impl Uploader {
 
 impl State {
     fn admit_caller(&mut self, now: Instant, caller: NodeId, permit: OwnedSemaphorePermit) {
-        self.callers.insert(caller, AdmittedCaller { last_active_at: now, _permit: permit });
+        let request_permits = Arc::new(Semaphore::new(MAX_REQUESTS_PER_CALLER));
+        self.callers.entry(caller).or_insert(AdmittedCaller { last_active_at: now, request_permits, _permit: permit });
     }
 
     fn record_activity(&mut self, now: Instant, caller: NodeId) {
@@ -188,8 +198,10 @@ impl Drop for SourceObject {
     fn drop(&mut self) {
         if let Role::Host { recipient } = self.role {
             let mut state = self.uploader.state.lock();
-            state.callers.remove(&recipient);
-            state.queue.remove_caller(recipient);
+            if !state.queue.has_caller(recipient) {
+                state.callers.remove(&recipient);
+                state.queue.remove_caller(recipient);
+            }
         }
     }
 }

@@ -190,3 +190,17 @@ async fn save_never_commits_the_partial_file_of_another_fetch() -> Result<()> {
     assert!(actual.as_ref().is_none_or(|actual| *actual == first_content), "wrong file after {result:?}");
     Ok(())
 }
+
+#[tokio::test]
+async fn slow_fetch_is_not_superseded_while_bytes_arrive() -> Result<()> {
+    let (host, directory, content) = (start_node().await?, tempfile::tempdir()?, create_content(0, (256 << 10) + 1));
+    let (blob, _gate) = GatedStorage::host(&host, &content, content.len()).await?;
+    let seed = start_node_with(BlobConfig { max_upload_rate: Some(55_000), ..BlobConfig::default() }).await?;
+    fetch_gift(&blob, &seed).await?;
+    let (recipient, path) = (start_node().await?, directory.path().join("blob"));
+    let slow_save = RunningSave::start(recipient.fetch(&give_blob(&blob, &recipient).await?), &path);
+    slow_save.wait_for_bytes(1).await?;
+    let _waiter = RunningSave::start(recipient.fetch(&give_blob(&blob, &recipient).await?), &path);
+    slow_save.join().await??;
+    Ok(())
+}

@@ -105,3 +105,12 @@ async fn saved_program_can_be_executed() -> Result<()> {
     execute("tool").context("blob")?;
     Ok(())
 }
+
+#[tokio::test]
+async fn one_node_fetches_a_blob_many_times_at_once() -> Result<()> {
+    let (host, recipient, content) = (start_node().await?, start_node().await?, create_content(0, MIB / 2));
+    let blob = host.host_bytes(content.clone()).await?;
+    let copies = futures_util::future::try_join_all((0..60).map(|_| fetch_gift(&blob, &recipient))).await?;
+    assert!(copies.iter().all(|copy| *copy == content));
+    Ok(())
+}
