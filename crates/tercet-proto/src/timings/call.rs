@@ -58,6 +58,10 @@ impl CallClock {
             if (self.made_at..=self.sent_at).contains(&handoff.confirmed_at) {
                 handoff.attribute_confirmation(&mut timeline);
             }
+            // A reference has little credit until it opens, so a large call waits for the fence at its caller.
+            if handoff.confirmed_at <= self.sent_at {
+                timeline.advance_to(Fence, handoff.ended_at.min(self.sent_at));
+            }
         }
         timeline.advance_to(Admission, self.sent_at);
         let Some(HostReport { fence_us, queue_us, handler_us }) = self.report else {

@@ -34,9 +34,9 @@ pub enum TimingPhase {
     Fence,
     /// Credit, memory, or a turn on the network link or in the sender's CPU time for streams, at either end.
     Admission,
-    /// Packets in transit, including retransmissions and their time in socket buffers.
+    /// Packets in transit, including retransmissions, and their time in socket buffers unless it counts as `Queue`.
     Network,
-    /// At the host: earlier calls on the reference, or a free core.
+    /// At the host: earlier calls on the reference, or a free core. It includes the call's time in the host's UDP socket.
     Queue,
     /// The method, from its start to its result.
     Handler,

@@ -219,6 +219,21 @@ fn attribute_a_fence_behind_a_running_call() {
 }
 
 #[test]
+fn attribute_the_wait_of_a_large_call_for_an_unopened_gift_to_the_fence() {
+    for (is_confirmed, is_host_old) in [(false, false), (true, false), (false, true), (true, true)] {
+        run_cluster(Options { is_host_old, ..Options::default() }, async |cluster| {
+            cluster.shard.sleep(DELAY).detach().unwrap();
+            let gift = cluster.give_reference(CALLER).await;
+            if is_confirmed {
+                gift.ready().await.unwrap();
+            }
+            // The call exceeds the credit of a reference that has not opened, so it waits at its caller.
+            assert_delay_in_phase(measure_call(gift.exchange(slice_content(0, 40_000), 0)).await, Fence);
+        });
+    }
+}
+
+#[test]
 fn attribute_a_fence_behind_a_call_that_has_not_arrived() {
     for has_session in [false, true] {
         run_cluster(Options::default(), async |cluster| {
