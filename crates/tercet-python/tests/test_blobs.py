@@ -201,6 +201,18 @@ def test_forked_child_cannot_use_the_fetch_of_its_parent() -> None:
     assert (result.stdout, result.stderr) == (f"0 {4 << 20}\n", "")
 
 
+def test_node_that_hosts_a_blob_outlives_its_variable() -> None:
+    result = run_script("""
+        import gc
+        node = tercet.Node("127.0.0.1:0")
+        uri = node.publish("blob", node.host_blob(b"content").wait())
+        del node
+        gc.collect()
+        print(host.fetch_blob(uri).read_all().wait())
+    """)
+    assert (result.stdout, result.stderr) == ("b'content'\n", "")
+
+
 @pytest.fixture(scope="session")
 def command() -> str:
     return build_executable("tercet-cli")

@@ -111,7 +111,8 @@ class Node:
 
         The file stays open, so it may be renamed or removed. Dropping the operation stops the hashing.
         """
-        return self._node.host_blob(source)
+        with self._lock_dispatcher():  # The dispatcher keeps the node running, and intercepts `$describe`.
+            return self._node.host_blob(source)
 
     def fetch_blob(
         self,
