@@ -336,6 +336,11 @@ impl LinkHandle<'_> {
     pub fn close(&mut self, reason: SessionError) {
         let Some((link, transport)) = self.schedule() else { return self.release() };
         link.closing.get_or_insert(Box::new((reason, transport.now + PROBE_INTERVAL)));
+        // The answer to a ping carries the acknowledgement, for which the close would otherwise wait `MAX_ACK_DELAY`.
+        let backlog = link.sender.messages.backlog();
+        if backlog.unacknowledged > backlog.on_connection() {
+            link.request_ping();
+        }
         self.request_deferred_ack();
     }
 

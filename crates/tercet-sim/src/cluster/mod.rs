@@ -12,6 +12,8 @@ mod partitions;
 mod process;
 mod queue;
 #[cfg(test)]
+mod shutdown;
+#[cfg(test)]
 mod silent_peers;
 mod tcp;
 #[cfg(test)]
