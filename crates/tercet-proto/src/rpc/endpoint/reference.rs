@@ -167,7 +167,11 @@ impl<'a> ReferenceHandle<'a> {
         Limit::Attachments.check(message.references.len() + prerequisites.len(), MAX_ATTACHMENTS)?;
         check_message(message, &tables.config)?;
         let charge = compute_charge(byte_count, message.references.len(), message.streams.len());
-        if let Some(delay) = tables.budgets.find_overload(tables.now, reference).filter(|_| !reference.polls_capacity) {
+        // The `Call` behind a pipeline is usually dropped, so its refusal would break the reference.
+        if let Some(delay) = tables.find_overload(self.id)
+            && !reference.polls_capacity
+            && !call.returns_reference
+        {
             return Err(RejectReason::Throttled { delay });
         }
         tables.budgets.check_call(&tables.config, reference, charge)?;

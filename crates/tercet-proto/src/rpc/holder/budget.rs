@@ -17,6 +17,8 @@ use crate::{Config, Event, Limit, LimitError, ReferenceId, Time};
 const HEADROOM_DIVISOR: usize = 8;
 /// Waking every waiter for each reply would take quadratic time.
 const WAKE_BATCH: usize = 16;
+/// A reference is in a series of detached calls if this many are among twice as many of its latest unanswered ones.
+const MIN_SERIES_LENGTH: usize = 8;
 
 #[derive(Default)]
 pub(in crate::rpc) struct CallBudgets(SecondaryMap<SessionKey, Budget>);
@@ -40,6 +42,7 @@ struct Budget {
 pub(in crate::rpc) struct Usage {
     pub total_bytes: usize,
     pub unsent_bytes: usize,
+    pub detached_count: usize,
 }
 
 impl CallBudgets {
@@ -63,26 +66,17 @@ impl CallBudgets {
     #[inline]
     pub(super) fn release(&mut self, now: Time, peer: SessionKey, usage: Usage) {
         let Some(budget) = self.0.get_mut(peer) else { return };
-        budget
-            .overload_window
-            .take_if(|window| !window.record_answer(now, usage.total_bytes, budget.usage.total_bytes));
+        if usage.detached_count > 0 {
+            budget.overload_window.take_if(|window| !window.record_answer(now, budget.usage.detached_count));
+        }
         budget.usage -= usage;
     }
 
     /// Handles the report of `peer` that a detached call has waited for its CPU for `delay`.
     pub fn record_overload(&mut self, now: Time, peer: SessionKey, delay: Duration) {
         if let Some(budget) = self.0.get_mut(peer) {
-            budget.overload_window.get_or_insert_default().record_report(now, delay, budget.usage.total_bytes);
+            budget.overload_window.get_or_insert_default().record_report(now, delay, budget.usage.detached_count);
         }
-    }
-
-    /// Returns the host's delay, if its overload leaves no room for a call on `reference`. An idle reference has room, so
-    /// that a flood on another does not starve it.
-    #[inline]
-    pub fn find_overload(&self, now: Time, reference: &Reference) -> Option<Duration> {
-        let budget = self.0.get(reference.peer)?;
-        let window = budget.overload_window.as_deref()?;
-        (window.is_full(now, budget.usage.total_bytes) && !reference.calls.is_empty()).then_some(window.host_delay)
     }
 
     /// One reference can use the whole limit, so the others have some room beyond it, and idle ones more.
@@ -118,12 +112,25 @@ fn has_own_capacity(config: &Config, reference: &Reference) -> bool {
 }
 
 impl Tables {
+    /// Returns the host's delay, if its overload leaves no room for a call on reference `id`. Only a reference that is itself
+    /// in a series of detached calls lacks room, so that a flood on another does not affect it.
+    #[inline]
+    pub fn find_overload(&self, id: ReferenceId) -> Option<Duration> {
+        let Reference { peer, calls, .. } = &self.references[id];
+        let budget = self.budgets.0.get(*peer)?;
+        let window = budget.overload_window.as_deref()?;
+        let latest_calls = calls.sent().chain(calls.unsent()).rev().take(2 * MIN_SERIES_LENGTH);
+        let is_series = latest_calls.filter(|&id| self.calls[id].terms.is_detached()).count() >= MIN_SERIES_LENGTH;
+        (is_series && window.is_full(self.now, budget.usage.detached_count)).then_some(window.host_delay)
+    }
+
     /// Returns whether reference `id` has capacity. If not, [`Event::ReferenceChanged`] follows when it may have.
     pub fn poll_capacity(&mut self, id: ReferenceId, has_memory: bool) -> bool {
+        let is_overloaded = self.find_overload(id).is_some();
         let reference = &mut self.references[id];
         let has_capacity = (has_memory || self.budgets.usage(reference.peer).total_bytes == 0)
             && self.budgets.has_capacity(&self.config, reference)
-            && self.budgets.find_overload(self.now, reference).is_none();
+            && !is_overloaded;
         reference.polls_capacity = true;
         if !has_capacity && reference.capacity_wait != Some(CapacityWait::Peer) {
             let waits_for_peer = has_own_capacity(&self.config, reference);

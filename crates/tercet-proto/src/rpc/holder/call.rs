@@ -119,7 +119,8 @@ impl Call {
     }
 
     pub(super) fn usage(&self) -> Usage {
-        Usage { total_bytes: self.charge, unsent_bytes: if self.is_unsent() { self.charge } else { 0 } }
+        let unsent_bytes = if self.is_unsent() { self.charge } else { 0 };
+        Usage { total_bytes: self.charge, unsent_bytes, detached_count: self.terms.is_detached().into() }
     }
 
     /// Changes the call's terms, at the host too if the call was sent.

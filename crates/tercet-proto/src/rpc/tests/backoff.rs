@@ -146,3 +146,27 @@ fn delay_but_never_refuse_the_detached_calls_of_a_program_that_waits_for_capacit
     );
     assert!(network.endpoints[CALLER].reference(reference).poll_capacity().is_ready());
 }
+
+#[test]
+fn refuse_no_call_of_a_light_reference_and_no_pipelined_call_during_a_flood() {
+    let mut network = Network::new(&Config::default());
+    let light_reference = network.obtain_reference(CALLER, HOST);
+    let reference = overload_host_with_detached_calls(&mut network);
+    start_calls(&mut network, CALLER, light_reference, 100);
+    assert!((0..8).all(|_| detach_call(&mut network, light_reference).is_ok()));
+    let pipelined_call = OutgoingCall { returns_reference: true, ..OutgoingCall::default() };
+    assert!(network.endpoints[CALLER].reference(reference).start_call(pipelined_call).is_ok());
+}
+
+#[test]
+fn end_the_window_although_slow_calls_keep_it_full() {
+    let mut network = Network::new(&Config::default());
+    let other_reference = network.obtain_reference(CALLER, HOST);
+    let reference = overload_host_with_detached_calls(&mut network);
+    network.requests[HOST].clear();
+    for second in 0..15 {
+        assert_eq!(detach_call(&mut network, reference).is_ok(), second >= 14, "second={second}");
+        detach_call(&mut network, other_reference).unwrap();
+        assert_eq!(serve_requests(&mut network, 1000), 1);
+    }
+}

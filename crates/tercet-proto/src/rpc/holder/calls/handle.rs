@@ -53,7 +53,7 @@ impl CallHandle<'_> {
     /// Declares that nobody reads the call's outcome. If the call cannot start, its reference breaks. A large result
     /// is not delivered.
     pub fn detach(&mut self) {
-        let Tables { calls, outbox, .. } = self.tables;
+        let Tables { calls, outbox, budgets, .. } = self.tables;
         let call = match calls.unread_errors.remove(&self.id) {
             Some(UnreadError { reference, position, is_dropped: true, .. }) => {
                 return self.tables.truncate_reference(reference, position, ReferenceError::CallDropped);
@@ -62,7 +62,11 @@ impl CallHandle<'_> {
             None => calls.find_pending(self.id),
         };
         let Some(call) = call else { return };
+        let was_detached = call.terms.is_detached();
         call.apply_event(outbox, CallEvent::Detach);
+        if call.is_listed() && call.terms.is_detached() && !was_detached {
+            budgets.update(call.peer, |usage| usage.detached_count += 1);
+        }
         self.set_channel_timeouts(self.tables.calls[self.id].terms.timeout());
         self.update_sender_timeouts();
     }
@@ -96,10 +100,11 @@ impl CallHandle<'_> {
 
     /// Lets later calls and gifts run without the call, even if a wait for it was abandoned earlier.
     fn release_dependents(&mut self) {
-        let Tables { calls, references, outbox, .. } = self.tables;
+        let Tables { calls, references, outbox, budgets, .. } = self.tables;
         if let Some(call) =
             calls.entries.get_mut(self.id).filter(|call| call.is_listed() && call.terms.can_release_dependents())
         {
+            budgets.update(call.peer, |usage| usage.detached_count -= usize::from(call.terms.is_detached()));
             call.apply_event(
                 outbox,
                 CallEvent::ReleaseDependents(references[call.reference].calls.create_dependency_release(true)),

@@ -147,7 +147,8 @@ impl Tables {
             ..Call::default()
         });
         self.references[reference].calls.push(&mut self.calls.spare_lists, id, charge);
-        self.budgets.update(peer, |usage| *usage += Usage { total_bytes: charge, unsent_bytes: charge });
+        self.budgets
+            .update(peer, |usage| *usage += Usage { total_bytes: charge, unsent_bytes: charge, detached_count: 0 });
         self.calls.pending_count += 1;
         self.calls.unarmed.push(id);
         self.outbox.schedule_reference(reference);
