@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustix::process::Resource;
 use tercet::{Node, Uri};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::AbortHandle;
 use tokio_util::sync::CancellationToken;
 
@@ -21,6 +23,9 @@ use crate::storage::{FileStorage, MemoryStorage, run_blocking, run_cancellable};
 use crate::traffic::Traffic;
 use crate::transfer::Sender;
 use crate::{BlobConfig, BlobError, BlobRef, BlobStatistics, Fetch, Storage, remove_expired_partial_files};
+
+/// A save holds five descriptors, so saves use less than the quarter of the limit that the node's connections leave.
+const DESCRIPTOR_LIMIT_PER_SAVE: u64 = 32;
 
 /// Hosts and fetches blobs for one node. Clones share the upload limit and the counters.
 ///
@@ -38,6 +43,7 @@ struct Shared {
     traffic: Arc<Traffic>,
     /// The tasks that serve completely fetched blobs, the oldest first, and the memory that each holds.
     serving_tasks: Mutex<VecDeque<(AbortHandle, u64)>>,
+    save_permits: Semaphore,
     /// The directories whose partial files a timer will check.
     expiring_directories: Mutex<HashSet<PathBuf>>,
 }
@@ -46,7 +52,12 @@ impl Blobs {
     /// Uses `node` for blobs. To serve other recipients, it must listen, and its `peer_filter` must accept them.
     pub fn new(node: &Node, config: BlobConfig) -> Self {
         let (traffic, serving_tasks, expiring_directories) = Default::default();
-        Self { node: node.clone(), shared: Arc::new(Shared { config, traffic, serving_tasks, expiring_directories }) }
+        let descriptor_limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
+        let save_permits = Semaphore::new((descriptor_limit / DESCRIPTOR_LIMIT_PER_SAVE).max(1) as usize);
+        Self {
+            node: node.clone(),
+            shared: Arc::new(Shared { config, traffic, serving_tasks, save_permits, expiring_directories }),
+        }
     }
 
     /// Hashes the regular file at `path`, and hosts it for as long as a reference exists.
@@ -107,6 +118,11 @@ impl Blobs {
 
     pub(crate) fn traffic(&self) -> &Arc<Traffic> {
         &self.shared.traffic
+    }
+
+    /// Waits until the process has the descriptors for another partial file.
+    pub(crate) async fn acquire_save_permit(&self) -> SemaphorePermit<'_> {
+        self.shared.save_permits.acquire().await.expect("the semaphore is never closed")
     }
 
     pub(crate) fn create_member(&self, content: &Arc<Content>) -> Member {

@@ -150,7 +150,7 @@ impl Fetch {
     pub async fn write_to(mut self, storage: Arc<dyn Storage>) -> Result<Description, BlobError> {
         let (description, body) = self.open(MAX_BLOB_BYTES).await?;
         match body {
-            Body::Inline(bytes) => run_blocking(move || storage.write_at(0, &bytes)).await?,
+            Body::Inline(bytes) => write_inline(storage, bytes).await?,
             Body::Pieces(blob, source) => {
                 let member = self.write_pieces(description, (blob, source), storage).await?;
                 self.blobs.serve_in_background(member, 0);
@@ -201,6 +201,7 @@ impl Fetch {
         path: &Path,
     ) -> Result<(), BlobError> {
         let blobs = self.blobs.clone();
+        let _permit = blobs.acquire_save_permit().await;
         let file = scopeguard::guard(Arc::new(PartialFile::lock(path).await?), |file| {
             blobs.schedule_expiry(file.destination_directory());
         });
@@ -290,6 +291,13 @@ impl Fetch {
             }
         }
     }
+}
+
+/// A drop prevents the write, or waits for it.
+async fn write_inline(storage: Arc<dyn Storage>, bytes: Bytes) -> std::io::Result<()> {
+    let storage = Arc::new(Mutex::new(Some(storage)));
+    let _guard = scopeguard::guard(storage.clone(), |storage| drop(storage.lock().take()));
+    run_blocking(move || storage.lock().as_ref().map_or(Ok(()), |storage| storage.write_at(0, &bytes))).await
 }
 
 async fn wait_for_waiter(has_waiter: impl Fn() -> bool) {

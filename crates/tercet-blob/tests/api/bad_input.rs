@@ -195,3 +195,20 @@ async fn failed_fetch_writes_nothing_after_it_has_returned() -> Result<()> {
     assert!(*storage.bytes.lock() == content, "the failed fetch has overwritten the result of the next one");
     Ok(())
 }
+
+#[tokio::test]
+async fn dropped_fetch_writes_nothing_afterwards() -> Result<()> {
+    for length in [MIB, 1000] {
+        let (host, worker) = (start_node().await?, start_node().await?);
+        let storage = Arc::new(SlowStorage { bytes: Mutex::new(vec![0; length]), write_count: 0.into() });
+        let gift = give_blob(&host.host_bytes(create_content(0, length)).await?, &worker).await?;
+        let task = tokio::spawn(worker.fetch(&gift).write_to(storage.clone()));
+        wait_until(|| storage.write_count.load(SeqCst) > 0).await?;
+        task.abort();
+        _ = task.await;
+        storage.bytes.lock().fill(0);
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert!(storage.bytes.lock().iter().all(|&byte| byte == 0), "length={length}");
+    }
+    Ok(())
+}
