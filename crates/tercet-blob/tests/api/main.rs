@@ -2,6 +2,7 @@
 
 mod authority;
 mod bad_input;
+mod known_issues;
 mod mesh;
 mod resumption;
 mod single_recipient;
