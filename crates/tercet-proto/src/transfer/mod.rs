@@ -81,10 +81,12 @@ pub(crate) struct Transfers {
 }
 
 impl Transfers {
-    pub fn new(addresses: &[Address]) -> Self {
+    /// `link_mbit_per_s` is 0 if the rate is unknown.
+    pub fn new(addresses: &[Address], link_mbit_per_s: u32) -> Self {
         let find_ip = |address: &Address| if let Address::Ip(address) = address { Some(address.ip()) } else { None };
         let localhost = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
-        let schedulers = [Direction::Outgoing, Direction::Incoming].map(TransferScheduler::new);
+        let schedulers = [Direction::Outgoing, Direction::Incoming]
+            .map(|direction| TransferScheduler::new(direction, link_mbit_per_s));
         Self { schedulers, own_addresses: addresses.iter().filter_map(find_ip).chain(localhost).collect() }
     }
 

@@ -88,8 +88,9 @@ pub(super) struct Reservation {
 }
 
 impl Pacer {
-    pub fn new(direction: Direction) -> Self {
-        Self { is_outgoing: matches!(direction, Direction::Outgoing), ..Self::default() }
+    pub fn new(direction: Direction, link_mbit_per_s: u32) -> Self {
+        let controller = RateController::new(link_mbit_per_s);
+        Self { is_outgoing: matches!(direction, Direction::Outgoing), controller, ..Self::default() }
     }
 
     pub fn status(&self) -> PacerStatus {

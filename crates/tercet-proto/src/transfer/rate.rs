@@ -44,6 +44,8 @@ const DEPTH_GROWTH: f64 = 0.008;
 const ROUND_TRIP_DECAY: f64 = 0.1;
 /// After this time without a sample, transfers may use other paths.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
+/// The share of an Ethernet link that carries a connection's bytes, at an MTU of 1,500.
+const PAYLOAD_SHARE: f64 = 0.94;
 
 /// What sessions have observed during a period.
 #[derive(Clone, Copy, Default)]
@@ -103,6 +105,8 @@ impl Observations {
 pub(super) struct RateController {
     #[default(INITIAL_RATE)]
     pub rate: f64,
+    #[default(f64::MAX)]
+    max_rate: f64,
     capacity: Capacity,
     /// Averages of the delivered bytes per second, of the admitted share of the rate, and of the lost share.
     throughput: f64,
@@ -125,6 +129,16 @@ pub(super) struct RateController {
 }
 
 impl RateController {
+    /// `link_mbit_per_s` is 0 if the rate is unknown.
+    pub fn new(link_mbit_per_s: u32) -> Self {
+        let mut controller = Self::default();
+        if link_mbit_per_s > 0 {
+            controller.max_rate = PAYLOAD_SHARE * f64::from(link_mbit_per_s) * 1e6 / 8.0;
+            controller.raise_rate(controller.max_rate);
+        }
+        controller
+    }
+
     /// Only the fallback can make up for a pause, so only it counts that time.
     pub fn skip_pause(&mut self, duration: Duration) {
         self.fallback.add_pause(duration);
@@ -141,9 +155,10 @@ impl RateController {
 
     /// Discards what was learned about a bottleneck that a transfer of `rate` has not shared.
     pub fn raise_rate(&mut self, rate: f64) {
-        let Self { updated_at, sampled_at, .. } = *self;
-        *self =
-            Self { rate, capacity: Capacity::new(rate), throughput: rate, updated_at, sampled_at, ..Self::default() };
+        let Self { updated_at, sampled_at, max_rate, .. } = *self;
+        let rate = rate.min(max_rate);
+        let capacity = Capacity::new(rate);
+        *self = Self { rate, max_rate, capacity, throughput: rate, updated_at, sampled_at, ..Self::default() };
     }
 
     /// Adjusts the rate if a period has ended.
@@ -221,14 +236,15 @@ impl RateController {
         self.set_gain(gain);
     }
 
-    /// Keeps the rate within the fallback's bounds.
+    /// Keeps the rate within the fallback's bounds, and within the configured rate.
     fn set_gain(&mut self, gain: f64) {
         let max_rate = self.fallback.find_max_rate().unwrap_or(f64::MAX).max(MIN_RATE);
         // TCP hides the losses of late bytes, so nothing else lowers the estimate.
         if self.fallback.is_late {
             self.capacity.estimate = self.capacity.estimate.min(max_rate);
         }
-        self.rate = (gain * self.capacity.estimate).max(self.fallback.min_rate).clamp(MIN_RATE, max_rate);
+        self.rate =
+            (gain * self.capacity.estimate).max(self.fallback.min_rate).clamp(MIN_RATE, max_rate).min(self.max_rate);
     }
 
     /// Consumes the observations of a period of `seconds`, which are `rounds` rounds.

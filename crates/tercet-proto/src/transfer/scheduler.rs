@@ -224,9 +224,9 @@ impl TransferScheduler {
 
 /// The operations of the partition.
 impl TransferScheduler {
-    pub(super) fn new(direction: Direction) -> Self {
+    pub(super) fn new(direction: Direction, link_mbit_per_s: u32) -> Self {
         Self {
-            node: Arc::new(NodeState { pacer: Pacer::new(direction).into(), ..NodeState::default() }),
+            node: Arc::new(NodeState { pacer: Pacer::new(direction, link_mbit_per_s).into(), ..NodeState::default() }),
             ..Self::default()
         }
     }

@@ -583,3 +583,17 @@ fn ping_a_waiting_session_and_ignore_the_delay_of_connections() {
     assert!(duration_ms < 300, "byte_count={byte_count}");
     assert!((1..=duration_ms).contains(&ping_count), "{ping_count} pings in {duration_ms} ms");
 }
+
+#[test]
+fn never_fill_the_queue_of_a_link_whose_rate_is_configured() {
+    let mut link = Bottleneck { controller: RateController::new(1000), ..Bottleneck::new(125e6, MILLISECOND) };
+    let outcome = link.run_second(Duration::ZERO);
+    assert!(outcome.utilization > 0.93 && outcome.max_delay < MILLISECOND / 10, "outcome={outcome:?}");
+}
+
+#[test]
+fn follow_a_link_that_is_slower_than_its_configured_rate() {
+    let mut link = Bottleneck { controller: RateController::new(25_000), ..Bottleneck::new(12.5e6, 20 * MILLISECOND) };
+    let outcomes = [(); 2].map(|()| link.run_second(Duration::ZERO));
+    assert!(outcomes[1].utilization > 0.9 && outcomes[1].loss < 0.02, "outcomes={outcomes:?}");
+}

@@ -68,10 +68,10 @@ impl Endpoint {
         }
         let count = u8::try_from(partition_count.max(1)).unwrap_or(u8::MAX);
         let max_queued_handshakes = (config.max_queued_handshakes / usize::from(count)).max(1);
-        let config = Config { max_queued_handshakes, ..config };
+        let (link_mbit_per_s, config) = (config.link_mbit_per_s, Config { max_queued_handshakes, ..config });
         let local_node = Arc::new(LocalNode::new(key, addresses.clone(), Arc::new(config), &mut entropy));
         let mut first = Transport::new(Handshakes::new(local_node, 0, entropy), now);
-        first.transfers = Transfers::new(&addresses);
+        first.transfers = Transfers::new(&addresses, link_mbit_per_s);
         let node = Arc::new(NodeState::new(first.handshakes.node.clone()));
         let others: Vec<_> = (1..count).map(|index| first.create_partition(index)).collect();
         let transports = std::iter::once(first).chain(others).zip(0..count);
