@@ -27,8 +27,8 @@ struct Handle {
     /// Set when its channel ends.
     timings: Timings,
     is_watched: bool,
-    /// Its source keeps all of its bytes in memory, for this stream alone.
-    is_buffered: bool,
+    /// Its source holds memory or a descriptor for as long as it waits.
+    is_costly: bool,
     /// Its source runs no code of the application, so no handler can wait for it.
     is_self_contained: bool,
 }
@@ -60,19 +60,19 @@ impl StreamTable {
             declared_length: None,
             timings: Timings::default(),
             is_watched: false,
-            is_buffered: false,
+            is_costly: false,
             is_self_contained: false,
         })
     }
 
-    pub fn mark_buffered(&mut self, id: StreamId) {
-        self.handles[id].is_buffered = true;
+    pub fn mark_costly(&mut self, id: StreamId) {
+        self.handles[id].is_costly = true;
     }
 
-    /// Returns the memory that the source of an unsent stream holds.
-    pub fn count_buffered_bytes(&self, id: StreamId) -> u64 {
+    /// Returns the length of an unsent stream that is costly, and otherwise 0.
+    pub fn count_costly_bytes(&self, id: StreamId) -> u64 {
         match self.handles.get(id) {
-            Some(&Handle { state: State::Unsent(Some(length)), is_buffered: true, .. }) => length,
+            Some(&Handle { state: State::Unsent(Some(length)), is_costly: true, .. }) => length,
             _ => 0,
         }
     }

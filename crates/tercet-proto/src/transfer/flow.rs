@@ -16,6 +16,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_LONG_BYTES: u64 = 256 << 10;
 /// A flow that has moved less, such as one that follows a log, takes too little CPU time to count as running.
 const MIN_RUNNING_BYTES: u64 = 32 << 10;
+/// A source that is pending for longer waits for something else than the CPU.
+const MAX_RUNNING_PAUSE: Duration = Duration::from_millis(1);
 const MIN_FLOW_LIMIT_BYTES: usize = 8 << 10;
 /// On a long round trip, a flow with a known remainder keeps its priority until it has this share of the rate. Within the
 /// limit of a short one, all flows would take turns.
@@ -64,8 +66,9 @@ pub(super) struct Grant {
     pub is_by_age: bool,
     /// It continued the chunk that an earlier grant had begun.
     is_for_held_bytes: bool,
-    /// Until when the flow counts as running.
-    pub running_until: Time,
+    time: Time,
+    /// Until when the flow counts as running if it has bytes in flight.
+    pub expiry: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -144,7 +147,8 @@ impl Flow {
             byte_count,
             is_by_age: is_by_age || (is_for_held_bytes && self.last_grant.is_by_age),
             is_for_held_bytes,
-            running_until: now + lifetime + 2 * self.round_trip,
+            time: now,
+            expiry: now + lifetime + 2 * self.round_trip,
         };
         // A session with a series of short transfers must not stay the oldest.
         if self.request.take().is_some_and(|request| request.ends_within(byte_count)) {
@@ -190,9 +194,14 @@ impl Flow {
 
     /// Whether it still uses its latest grant: for bytes in flight, or in a wait for its source or for credit.
     pub fn is_running(&self, now: Time) -> bool {
-        now < self.last_grant.running_until
+        now < self.find_running_end()
             && !self.is_waiting()
             && !(1..MIN_RUNNING_BYTES).contains(&(self.transferred_bytes + self.prepaid_bytes as u64))
+    }
+
+    pub fn find_running_end(&self) -> Time {
+        let Grant { time, expiry, .. } = self.last_grant;
+        if self.in_flight_bytes > 0 { expiry } else { expiry.min(time + MAX_RUNNING_PAUSE) }
     }
 
     /// Whether its transfers are worth a connection.

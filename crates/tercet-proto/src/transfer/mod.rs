@@ -133,7 +133,7 @@ impl Transfers {
 
     /// Adjusts the number of concurrent transfers after a period in which the threads were busy or had time left.
     pub fn record_cpu_usage(&mut self, is_saturated: bool) {
-        self.schedulers.iter_mut().for_each(|scheduler| scheduler.concurrency.record_cpu_usage(is_saturated));
+        self.schedulers.iter_mut().for_each(|scheduler| scheduler.record_cpu_usage(is_saturated));
     }
 
     /// Returns a queued session that has received an allowance, or that must send a ping.

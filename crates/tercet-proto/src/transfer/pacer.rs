@@ -76,6 +76,7 @@ pub(super) struct PacerStatus {
     pub is_fallback: bool,
     pub rate: f64,
     pub queue_depth: Duration,
+    pub base_round_trip: Duration,
     /// Until when the samples of datagrams make those of connections unnecessary.
     pub measured_until: Time,
 }
@@ -120,6 +121,7 @@ impl Pacer {
             is_fallback: fallback.is_active(),
             rate: self.controller.rate,
             queue_depth: *queue_depth,
+            base_round_trip: self.controller.find_base_round_trip(),
             measured_until: self.measured_until,
         }
     }

@@ -186,6 +186,7 @@ impl TransferScheduler {
     /// Records `byte_count` bytes that were written or have arrived, and charges those that had no grant.
     pub fn record_transfer(&mut self, now: Time, key: SessionKey, byte_count: usize) {
         let unpaid_bytes = self.flows.get_mut(&key).map_or(byte_count, |flow| flow.record_transfer(byte_count));
+        self.concurrency.period_bytes = self.concurrency.period_bytes.saturating_add(byte_count);
         if self.is_contended(now) {
             self.observations.admitted_bytes += unpaid_bytes as isize;
         }
@@ -273,6 +274,10 @@ impl TransferScheduler {
         self.update_pacer(now, |pacer| pacer.recent_delays.find_queue_delay(now, round_trip))
     }
 
+    pub(super) fn record_cpu_usage(&mut self, is_saturated: bool) {
+        self.concurrency.record_cpu_usage(is_saturated, self.status.base_round_trip);
+    }
+
     pub(super) fn record_new_session(&mut self, now: Time) {
         self.update_pacer(now, |pacer| pacer.contention.record_new_session(now));
     }
@@ -339,7 +344,7 @@ impl TransferScheduler {
     pub(super) fn remove_session(&mut self, now: Time, key: SessionKey) {
         if self.flows.contains_key(&key) {
             let length = self.update_flow(now, key, |flow| {
-                (flow.request, flow.last_grant.running_until) = (None, Time::ZERO);
+                (flow.request, flow.last_grant.expiry) = (None, Time::ZERO);
                 flow.transferred_bytes
             });
             if length > 0 {
@@ -479,7 +484,7 @@ impl TransferScheduler {
             self.timers.disarm(&mut flow.timer, key);
         }
         let expiry = (flow.charged_bytes > 0).then(|| now + self.status.charge_lifetime + 2 * flow.round_trip);
-        if let Some(deadline) = expiry.or(flow.was_running.then_some(flow.last_grant.running_until)) {
+        if let Some(deadline) = expiry.or(flow.was_running.then(|| flow.find_running_end())) {
             self.timers.arm(&mut flow.timer, key, deadline);
         }
         if let difference @ 1.. = flow.charged_bytes.wrapping_sub(previous_charge) {

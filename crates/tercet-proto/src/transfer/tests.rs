@@ -523,9 +523,9 @@ fn finish_a_chunk_before_other_sources_produce_one() {
     }
 }
 
-/// Returns the number of grants in the next 9 ms. Each finds its source pending, and is refunded.
+/// Returns the number of grants in the next half millisecond. Each finds its source pending, and is refunded.
 fn count_pending_sources(transfers: &mut Transfers, now: &mut Time) -> usize {
-    let (end, mut count) = (*now + 9 * MILLISECOND, 0);
+    let (end, mut count) = (*now + MILLISECOND / 2, 0);
     while let Some(deadline) = transfers.next_deadline().filter(|&deadline| deadline < end) {
         *now = deadline.max(*now);
         if let Some(key) = transfers.poll_grant(*now) {
@@ -539,11 +539,13 @@ fn count_pending_sources(transfers: &mut Transfers, now: &mut Time) -> usize {
 #[test]
 fn run_few_transfers_while_the_cpu_is_saturated() {
     let ((mut transfers, _), mut now) = (queue_sessions(1000, Some(4_000_000)), Time::ZERO);
+    transfers[Outgoing].concurrency.period_bytes = MIB;
     transfers.record_cpu_usage(true);
+    now = now + 100 * MILLISECOND;
     assert_eq!(count_pending_sources(&mut transfers, &mut now), 8);
     // Sources that stay pending stop counting.
     wait_for_grant(&mut transfers, &mut now);
-    assert!(now < Time::ZERO + 20 * MILLISECOND, "now={now:?}");
+    assert!(now < Time::ZERO + 103 * MILLISECOND, "now={now:?}");
     (0..25).for_each(|_| transfers.record_cpu_usage(false));
     assert!(count_pending_sources(&mut transfers, &mut now) > 900);
 }
@@ -564,7 +566,10 @@ fn ping_a_waiting_session_and_ignore_the_delay_of_connections() {
         let scheduler = &mut transfers[Outgoing];
         if scheduler.poll_probe(key) {
             ping_count += 1;
-            add_sample(&mut transfers, now, key, Duration::ZERO, Traffic::Messages);
+            // Some periods have only the samples of connections.
+            if ping_count % 3 == 1 {
+                add_sample(&mut transfers, now, key, Duration::ZERO, Traffic::Messages);
+            }
             continue;
         }
         while let allowance @ 1.. = scheduler.poll_allowance(now, key, Some(1 << 30)) {
@@ -576,7 +581,7 @@ fn ping_a_waiting_session_and_ignore_the_delay_of_connections() {
         scheduler.report_usage(now, key, Usage::default());
         match byte_count < 10 * MIB {
             true => add_sample(&mut transfers, now, key, Duration::ZERO, Traffic::Datagrams),
-            false => add_sample(&mut transfers, now, key, 5 * MILLISECOND, Traffic::Connection),
+            false => add_sample(&mut transfers, now, key, 10 * MILLISECOND, Traffic::Connection),
         }
     }
     let duration_ms = (now - Time::ZERO).as_millis();
@@ -596,4 +601,39 @@ fn follow_a_link_that_is_slower_than_its_configured_rate() {
     let mut link = Bottleneck { controller: RateController::new(25_000), ..Bottleneck::new(12.5e6, 20 * MILLISECOND) };
     let outcomes = [(); 2].map(|()| link.run_second(Duration::ZERO));
     assert!(outcomes[1].utilization > 0.9 && outcomes[1].loss < 0.02, "outcomes={outcomes:?}");
+}
+
+#[test]
+fn run_all_transfers_while_other_work_saturates_the_cpu() {
+    let ((mut transfers, _), mut now) = (queue_sessions(1000, Some(4_000_000)), Time::ZERO);
+    transfers[Outgoing].record_transfer(now, SessionKey::default(), 20 * KIB);
+    transfers.record_cpu_usage(true);
+    now = now + 100 * MILLISECOND;
+    assert!(count_pending_sources(&mut transfers, &mut now) > 900);
+}
+
+#[test]
+fn run_more_transfers_on_a_long_round_trip_while_the_cpu_is_saturated() {
+    let ((mut transfers, _), mut now) = (queue_sessions(1000, Some(4_000_000)), Time::ZERO);
+    transfers[Outgoing].add_delay(now, Duration::ZERO, 10 * MILLISECOND, false);
+    transfers.record_new_session(now + 5 * MILLISECOND);
+    now = now + 100 * MILLISECOND;
+    transfers[Outgoing].concurrency.period_bytes = MIB;
+    transfers.record_cpu_usage(true);
+    assert_eq!(count_pending_sources(&mut transfers, &mut now), 88);
+}
+
+/// K62.
+#[test]
+#[should_panic(expected = "an empty queue")]
+fn measure_no_queue_for_distant_sessions_that_start_beside_a_nearby_one() {
+    let (mut recent_delays, sample) = (RecentDelays::default(), 14 * MILLISECOND);
+    recent_delays.add_samples(Time::ZERO, MILLISECOND, Duration::ZERO);
+    let delays = [(); 3].map(|()| {
+        let mut base_delay = BaseDelay::default();
+        let delay = base_delay.add_sample(Time::ZERO, sample, || recent_delays.find_queue_delay(Time::ZERO, sample));
+        recent_delays.add_samples(Time::ZERO, sample - delay, delay);
+        delay
+    });
+    assert!(delays.iter().all(|&delay| delay <= 4 * MILLISECOND), "an empty queue has the delays {delays:?}");
 }

@@ -1,5 +1,6 @@
 //! Calls with large payloads beside streams that saturate the host's link.
 
+use std::io::{Seek, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -125,30 +126,29 @@ trait Cache {
     async fn download(&self, length: usize) -> ByteStream;
 }
 
-/// Returns copies of its content if `is_copying`, and otherwise slices. Counts the calls that have run.
+/// Counts the calls that have run.
 struct CacheHost {
-    is_copying: bool,
+    create_result: fn(Bytes) -> ByteStream,
     call_count: Arc<Mutex<usize>>,
 }
 
 impl Cache for CacheHost {
     async fn download(&self, length: usize) -> ByteStream {
         *self.call_count.lock() += 1;
-        let content = slice_content(0, length);
-        if self.is_copying { content.to_vec().into() } else { content.into() }
+        (self.create_result)(slice_content(0, length))
     }
 }
 
 /// Starts 100 downloads that need 2.4 s of the link. Returns how many handlers have run soon afterwards, and how long a short
 /// download through the same method then takes.
-async fn measure_late_download(is_copying: bool) -> (usize, Duration) {
+async fn measure_late_download(create_result: fn(Bytes) -> ByteStream) -> (usize, Duration) {
     let scale = Scale { worker_count: 100, duration: Duration::from_secs(1), rate_factor: 1 };
     let mut plan = Plan::generate(Scenario::Stampede, 0, scale);
     plan.nodes[0].link.bottleneck =
         Some(Bottleneck { mbit_per_s: 100, max_wait: Duration::from_millis(20), foreign_delay: [Duration::ZERO; 2] });
     plan.nodes[0].partition_count = 1;
     let ((nodes, _), call_count) = (start_nodes(&plan, 102).await, Arc::<Mutex<usize>>::default());
-    let cache = CacheRef::new(&nodes[0], CacheHost { is_copying, call_count: call_count.clone() });
+    let cache = CacheRef::new(&nodes[0], CacheHost { create_result, call_count: call_count.clone() });
     let uri = nodes[0].publish("cache", &cache).unwrap();
     for cache in try_join_all(nodes[2..].iter().map(|node| node.connect::<CacheRef>(&uri))).await.unwrap() {
         sleep(Duration::from_millis(3)).await;
@@ -163,13 +163,32 @@ async fn measure_late_download(is_copying: bool) -> (usize, Duration) {
 
 #[test]
 fn short_download_passes_long_ones_of_the_same_method() {
-    let (started_count, duration) = run_simulation(measure_late_download(false));
+    let (started_count, duration) = run_simulation(measure_late_download(Into::into));
     assert!(started_count == 100 && duration < Duration::from_millis(200), "{started_count} calls, {duration:?}");
 }
 
 #[test]
 fn defer_the_calls_of_a_method_that_builds_its_streams_in_memory() {
-    let (started_count, _) = run_simulation(measure_late_download(true));
+    let (started_count, _) = run_simulation(measure_late_download(|content| content.to_vec().into()));
+    assert!(started_count < 80, "started_count={started_count}");
+}
+
+#[test]
+fn defer_the_calls_of_a_method_that_opens_its_own_files() {
+    let (started_count, _) = run_simulation(measure_late_download(|content| {
+        let mut file = tempfile::tempfile().unwrap();
+        file.write_all(&content).and_then(|()| file.rewind()).unwrap();
+        ByteStream::from_file(file)
+    }));
+    assert!(started_count < 80, "started_count={started_count}");
+}
+
+/// K61.
+#[test]
+#[should_panic(expected = "started_count=100")]
+fn defer_the_calls_of_a_method_whose_buffers_have_an_owner() {
+    let (started_count, _) =
+        run_simulation(measure_late_download(|content| Bytes::from_owner(content.to_vec()).into()));
     assert!(started_count < 80, "started_count={started_count}");
 }
 
@@ -177,6 +196,6 @@ fn defer_the_calls_of_a_method_that_builds_its_streams_in_memory() {
 #[test]
 #[should_panic(expected = "the short download took")]
 fn short_download_passes_long_ones_that_are_built_in_memory() {
-    let (_, duration) = run_simulation(measure_late_download(true));
+    let (_, duration) = run_simulation(measure_late_download(|content| content.to_vec().into()));
     assert!(duration < Duration::from_millis(200), "the short download took {duration:?}");
 }

@@ -80,6 +80,10 @@ impl OpenFile {
         self.permit.as_ref().is_none_or(|permit| Budget::get().is_spare(permit))
     }
 
+    pub(super) fn has_permit(&self) -> bool {
+        self.permit.is_some()
+    }
+
     /// Returns `None` if the file is shared.
     pub(super) fn into_file(mut self) -> Option<File> {
         self.file.take().and_then(Arc::into_inner)

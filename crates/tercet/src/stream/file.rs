@@ -115,6 +115,11 @@ impl FileReader {
         self
     }
 
+    /// Whether it holds a descriptor that is outside every peer's share.
+    pub(super) fn has_uncounted_descriptor(&self) -> bool {
+        matches!(&self.handle, FileHandle::Open(file) if !file.has_permit())
+    }
+
     pub(super) fn is_regular(&self) -> bool {
         self.is_regular
     }

@@ -69,8 +69,10 @@ impl Source {
     pub(crate) fn create_stream(&self, endpoint: &mut Endpoint) -> StreamId {
         let id = endpoint.create_stream(self.expected_length());
         endpoint.stream(id).set_declared_length(self.declared_length());
-        if matches!(self.get_producer(), Self::Bytes(bytes) if bytes.is_unique()) {
-            endpoint.stream(id).mark_buffered();
+        match self.get_producer() {
+            Self::Bytes(bytes) if bytes.is_unique() => endpoint.stream(id).mark_costly(),
+            Self::File(reader) if reader.has_uncounted_descriptor() => endpoint.stream(id).mark_costly(),
+            _ => {}
         }
         match self.get_producer() {
             Self::Bytes(_) => endpoint.stream(id).mark_self_contained(),

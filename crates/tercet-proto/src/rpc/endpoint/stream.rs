@@ -15,10 +15,10 @@ pub struct StreamHandle<'a> {
 }
 
 impl StreamHandle<'_> {
-    /// Reports that a new stream's source keeps all of its bytes in memory, for this stream alone. While the node's link is
-    /// full, it defers the calls of a method that returns such streams.
-    pub fn mark_buffered(&mut self) {
-        self.partition.tables.streams.mark_buffered(self.id);
+    /// Reports that a new stream's source holds its own copy of all bytes, or a descriptor that no limit covers. While the
+    /// node's link is full, it defers the calls of a method that returns such streams.
+    pub fn mark_costly(&mut self) {
+        self.partition.tables.streams.mark_costly(self.id);
     }
 
     /// Returns how many bytes [`StreamHandle::write`] accepts now. Other streams of the session wait for that write, or

@@ -2,7 +2,7 @@
 //!
 //! A handler that returns its data in memory would otherwise build thousands of results in a stampede, which takes the CPU
 //! from handshakes. A method is deferred only if all of its recent results were large, since a deferred call has no length
-//! to be scheduled by. A stream of a file, a reader or a shared buffer holds no memory, so it counts as a small result.
+//! to be scheduled by. A stream that holds neither its own memory nor an uncounted descriptor counts as a small result.
 
 use std::collections::VecDeque;
 
@@ -39,7 +39,7 @@ impl BulkMethods {
         self.0.is_empty()
     }
 
-    /// Records a result that was built while transfers were waiting. `stream_bytes` is the memory that its streams hold.
+    /// Records a result that was built while transfers were waiting. `stream_bytes` is the length of its costly streams.
     pub fn record_result(&mut self, name: &MethodName, payload_bytes: u64, stream_bytes: u64) {
         let (byte_count, weight) =
             (stream_bytes.saturating_add(payload_bytes), if stream_bytes == 0 { PAYLOAD_WEIGHT } else { 1 });

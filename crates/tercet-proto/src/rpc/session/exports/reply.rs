@@ -130,7 +130,7 @@ fn record_reply(context: &mut Context, export: &mut Export, call: &IncomingCall,
     }
     let now = context.now();
     if context.link.transfers().is_some_and(|transfers| transfers[Direction::Outgoing].is_congested(now)) {
-        let lengths = reply.streams.iter().map(|&id| context.tables.streams.count_buffered_bytes(id));
+        let lengths = reply.streams.iter().map(|&id| context.tables.streams.count_costly_bytes(id));
         let stream_bytes = lengths.fold(0, u64::saturating_add);
         context.tables.bulk_methods.record_result(&call.method, reply.payload.len() as u64, stream_bytes);
     }
