@@ -8,7 +8,7 @@ use tercet_proto::select_accepting_partition;
 
 pub use crate::driver::ShutdownReport;
 use crate::driver::Supervisor;
-use crate::shared::Shared;
+use crate::shared::{Shared, State};
 use crate::summary::InterfaceSummary;
 use crate::{Address, Certificate, Config, NodeId, PeerStatistics, Reference, ReferenceError, Remote, Statistics, Uri};
 
@@ -224,9 +224,10 @@ impl Node {
     /// Returns a handle of the partition that is to dial `host`.
     fn select_partition(&self, host: NodeId) -> Self {
         let partition_count = self.supervisor().partitions.len() as u8;
-        let has_many_sessions =
-            || self.shared().update(|state| state.endpoint.count_started_sessions()) >= MIN_SPREAD_SESSIONS;
-        if partition_count == 1 || host == self.id() || !has_many_sessions() {
+        let dials_host = |state: &mut State| {
+            state.endpoint.count_started_sessions() < MIN_SPREAD_SESSIONS || state.endpoint.has_session(host)
+        };
+        if partition_count == 1 || host == self.id() || self.shared().update(dials_host) {
             return self.clone();
         }
         self.downgrade().with_partition(select_accepting_partition(host, partition_count).into()).upgrade()

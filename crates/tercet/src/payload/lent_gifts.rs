@@ -88,8 +88,12 @@ mod tests {
             let host = builder.start().await.unwrap();
             let uri = host.publish("inspector", &InspectorRef::new(&host, Object)).unwrap();
             references.push(giver.connect(&uri).await.unwrap());
-            hosts.push(host);
+            hosts.push((host, uri));
         }
+        for (_, uri) in &hosts {
+            giver.connect::<InspectorRef>(uri).await.unwrap();
+        }
+        assert_eq!(giver.statistics().session_count, hosts.len());
         let get_partition = |reference: &InspectorRef| reference.as_reference().node().shared().mailbox.partition_index;
         let partitions = BTreeSet::from_iter(references.iter().map(get_partition));
         assert!(partitions.len() > 1 || giver.supervisor().partitions.len() == 1, "partitions={partitions:?}");

@@ -112,6 +112,11 @@ impl Endpoint {
         self.0.transport.keys_by_id.len()
     }
 
+    /// Whether this partition has a session or a handshake with `peer`.
+    pub fn has_session(&self, peer: NodeId) -> bool {
+        self.0.sessions.find_live(peer).next().is_some()
+    }
+
     /// Reports how many tasks wait for the CPU to move bulk data. Call it after [`Endpoint::poll_handshake`]: while many
     /// such tasks or handshakes wait, or the socket has a backlog, the endpoint admits few transfers.
     pub fn report_cpu_backlog(&mut self, bulk_task_count: usize, has_socket_backlog: bool) {
