@@ -19,7 +19,7 @@ and driver of its thread. Every session that the program started was in the firs
 
 One scheduler keeps 256 assignments in flight to 2,000 workers, with references to 400 shards. The machine was shared. In a trace, each thread of the
 scheduler was off its core for over 3 ms about 100 times a second, which is 40% of the time, and about one tick of the kernel each time. We assume that it waited
-behind idle-priority compilers. Results for four cores therefore varied by a factor of three, and the ranges overlap. They need a repetition on an idle machine.
+behind idle-priority compilers. Results for four cores therefore varied by a factor of three, and the ranges overlap. Pinning the threads, in up to two runs of a row, did not help. They need a repetition on an idle machine.
 
 | Thousand assignments a second | No gift | 1 gift | 32 gifts |
 |---|---|---|---|

@@ -36,6 +36,11 @@ All runs are on loopback, on a machine that was shared with compilers and tests.
 | All, at once, with 208 KiB | 1.8, 2.1 | 3.3 | 6,500 |
 | The same without the longer reads | 8.7 | 23.1 | 584,000 |
 
+Later runs of the final code took 0.51 and 0.62 s, around one of 746687a with 7.1 s.
+
+**Starved schedulers.** 150 schedulers shared one core, with sessions to 400 shards each and 6,000 assignments in flight. In one run of 8 s each, 746687a made 5,147 dials and
+11,700 assignments a second, at 7.4 datagrams each. The new code made no dial and 14,600 assignments, at 4.8.
+
 ## What failed
 
 - **Gifts went first, in reverse order.** `prioritize` put each message with a gift at the front of the queue, so 50,000 assignments counted as
@@ -55,19 +60,19 @@ for each of 60,000 awaited workers is a full core.
 | One in 2 s, with the same 2.5 s (computed) | 30,000 | 0.5 | 2.5 s, with time for one repetition |
 | Heartbeats from the worker, without a ping (computed) | 30,000 received, and the renewals | About 0.3 | 2.5 s, if it has the new release |
 | A rate of 10,000 for the partition | 10,800 | 0.26 | 7.5 s |
-| **A rate of 8,192** | 8,200 (computed) | 0.2 (computed) | 9 s |
+| **A rate of 8,192** | 8,800 | 0.21 | 9 s |
 | Renewals alone (computed) | 7,100 | 0.13 | |
 
 Nothing changes for up to 8,192 awaited peers in a partition. With more, only a peer that has answered since the latest message gets the longer
 interval, so one that is dead when it is called is still suspect within 2.5 s. Keeping that bound during long calls needs heartbeats and a cheaper path of a packet.
 
 Idle workers align their renewals to the scheduler's clock, which saves it wake-ups. With 50,000, a batch had over 1,000, and a buffer of 208 KiB
-dropped 22,000 in 9 s. From 4,096 links, they now use several phases.
+dropped 22,000 in 9 s. From 4,096 links, they now use several phases, and it dropped none.
 
 ## What remains
 
 In a closed loop of 256 assignments on one core, the time until the worker's handler rose from 0.5 to 6 ms at the median, at the same throughput. The
-whole cycle is 9 ms in both. The queue used to be in the scheduler's socket, behind the handler, and is now in front of it.
+whole cycle follows from the throughput, and is 9 ms in both. The queue used to be in the scheduler's socket, behind the handler, and is now in front of it.
 
 In the simulator, a giver that needs 1 ms for a datagram, 66 times as long as a real one, takes 8.7 datagrams for an assignment, whether 400 or
 1,600 wait. Its smallest iteration of 64 requests outlasts the workers' timeouts, and they probe it over TCP. A budget of time instead of datagrams would

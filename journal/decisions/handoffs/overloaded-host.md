@@ -31,6 +31,13 @@ Single runs on a shared machine, whose speed varied by 20%:
 | Invitations, a socket buffer of 208 KiB | 0 | 8.8 | 192 | 99% |
 | Invitations, returning peers | 0 | 4.3 | 107 | 100% |
 
+The final code, alternating with 746687a, while X25519 took 95 µs for a handshake:
+
+| 50,000 peers, one core | Failed | p99, s | Shard µs a peer | Deferrals | Dials |
+|---|---|---|---|---|---|
+| 746687a | 0, 0, 8,123 | 9.1, 8.3, 15.1 | 198, 180, 268 | 121,000 to 160,000 | 3,001, 259, 17,419 |
+| Invitations | 0, 0, 0 | 7.7, 7.3, 8.2 | 175, 167, 184 | 50,000 to 55,000 | 0 |
+
 **The wrong guess** was that a host can measure its speed. It hands out all times in the first second, while deferrals take half of its core and other
 processes are busiest. The estimate discounted the deferrals and erred low by design. Even so, it was too high in three of five runs, and an initiator that sleeps
 cannot be told so. An invitation needs no estimate.
@@ -51,3 +58,15 @@ invited no successor, and the host was idle for a quarter of the time.
 
 An independent test found a fourth. The delay of the first `Retry` followed the host's timeout, and the initiator obeyed it. One that used TCP or lost its invitation
 slept past its own deadline, if that was shorter or the host had accepted its connection late. It now returns after at most 3/4 of its remaining time, or 1/4 on a connection.
+
+## What stands in the way
+
+The host is now busy throughout, so only the cost of a peer is left. In a profile of one core, X25519 has 54% of an unknown peer, the kernel 15% and the protocol 14%.
+
+On four cores, a run on quiet cores had a p99 of 1.4 s for unknown peers at 176 µs each, against 2.2 s for 746687a. A p99 of 0.8 s needs 144 µs. Returning peers cost about 60 µs
+while the host keeps up, which is 80% of four cores at 50,000 a second; their p99 was then 20 to 160 ms in both versions, at half the size on two cores. A host that falls behind pays about
+105 µs, since deferrals and the peers' releases then add to the same second, and had a p99 of 0.5 to 1.5 s. While other processes took over half of the host's cores, returning peers had 3.7 and 4.8 s, against 1.9
+and 3.2 s for 746687a, whose socket drops what it cannot handle for free. That comparison needs an idle machine.
+
+The profile of a returning peer is flat, with no function above 4%: protocol 44%, kernel 25%, allocation 10%, hashes and ciphers 9%. The largest functions are those that first touch a session's memory, such as
+`advance`, `compute_load` and `handle_timeout`. All keyed hashes together take 2.5%, and a certificate's second verification is one of about a dozen, so we kept it. It also notices a giver that was evicted while the handshake waited.

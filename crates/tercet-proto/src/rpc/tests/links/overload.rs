@@ -117,6 +117,17 @@ fn limit_the_rate_of_pings_to_many_awaited_peers() {
     }
 }
 
+/// K65.
+#[test]
+#[should_panic(expected = "the suspicion came late")]
+fn suspect_one_of_many_awaited_peers_within_three_seconds_of_its_silence() {
+    let mut network = create_awaiting_pair(60_000);
+    network.run_for(1100);
+    network.nodes[CLIENT].is_paused = true;
+    let elapsed_ms = network.run_until(|network| network.link(HOST, CLIENT).is_suspect());
+    assert!(elapsed_ms < 3000, "the suspicion came late: elapsed_ms={elapsed_ms}");
+}
+
 #[test]
 fn suspect_one_of_many_awaited_peers_within_three_seconds_of_a_call() {
     for delay_ms in [0, 1100, 3000, 7000] {
