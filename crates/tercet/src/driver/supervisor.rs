@@ -28,6 +28,7 @@ use crate::{Node, Statistics};
 const MAX_ERRORS_PER_TURN: usize = 4096;
 /// A shutdown waits this long for running destructors, even if its calls have used up its timeout.
 const MIN_DESTRUCTOR_TIMEOUT: Duration = Duration::from_secs(1);
+const SOCKET_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What was still in progress when a node stopped, as returned by [`Node::shutdown_within`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -205,8 +206,18 @@ impl Supervisor {
     }
 }
 
-/// Keeps one driver running for the partition of `node`, until its endpoint has closed.
+/// Serves the partition of `node`, and returns once its socket is closed.
 async fn run_partition(node: WeakNode, socket: Arc<dyn DatagramSocket>, thread_permits: Arc<Semaphore>) {
+    let weak_socket = Arc::downgrade(&socket);
+    supervise_drivers(node, socket, thread_permits).await;
+    // A replaced driver or an offload thread may be preempted in a system call. Neither runs user code meanwhile.
+    while weak_socket.strong_count() > 0 {
+        tokio::time::sleep(SOCKET_POLL_INTERVAL).await;
+    }
+}
+
+/// Keeps one driver running for the partition of `node`, until its endpoint has closed.
+async fn supervise_drivers(node: WeakNode, socket: Arc<dyn DatagramSocket>, thread_permits: Arc<Semaphore>) {
     let shared = node.shared();
     let offload = Offload::new(shared.clone(), Arc::downgrade(&socket), thread_permits);
     let mut error_reports = pin!(report_datagram_errors(node.supervisor(), &*socket));
