@@ -130,12 +130,12 @@ impl Giver {
     async fn revoke_gift(&self, log: &LogRef) -> Result<()> {
         let (revocable, revoker) = log.revocable();
         let revoke = async {
-            while log.read().await?.is_empty() {
+            while log.read().await?.len() < 2 {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
             Ok(revoker.revoke().await?)
         };
         tokio::try_join!(self.give(Action::AppendUntilRevoked, vec![revocable]), revoke)?;
-        append_entry(log, 1).await
+        append_entry(log, 2).await
     }
 }

@@ -68,9 +68,11 @@ pub async fn append_entry(log: &LogRef, entry: u64) -> Result<()> {
 
 async fn append_until_revoked(log: &LogRef) -> Result<()> {
     append_entry(log, 0).await?;
+    // The giver revokes once it sees this entry, so no call may follow it.
+    log.append(1, Bytes::new()).await?;
     let error = log.closed().await;
     ensure!(error == ReferenceError::Revoked, "the gift ended with {error:?}");
-    let outcome = log.append(1, Bytes::new()).await;
+    let outcome = log.append(2, Bytes::new()).await;
     ensure!(matches!(outcome, Err(NotExecuted(_))), "wrong answer: a revoked gift returned {outcome:?}");
     Ok(())
 }
