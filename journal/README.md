@@ -18,6 +18,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | Entry | Conclusion |
 |---|---|
 | [api-size](decisions/applications/api-size.md) | The API layer lost 370 lines of forwarding. The crates that could replace more of it lose features. |
+| [blob-bindings](decisions/applications/blob-bindings.md) | Both only convert options and errors for `tercet-blob`. Python reports progress by iteration instead of a callback, and the command reuses `--output` and `--timeout` instead of adding options for blobs. Measurements. |
 | [blob-placement](decisions/applications/blob-placement.md) | Blobs are placed by digest, and clients index those that are elsewhere. |
 | [message-streams](decisions/applications/message-streams.md) | Messages are frames on a byte stream. They move about 1.3 times as fast as in tonic, and 1.7 times without field names. |
 | [payload-codec](decisions/applications/payload-codec.md) | `rmp-serde` changed some values, so the codec is our own. |
@@ -37,6 +38,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [call-options](decisions/handoffs/call-options.md) | A call is queued before its options are set, which the protocol must tolerate. |
 | [call-terms](decisions/handoffs/call-terms.md) | `CallTerms` holds the state of a call at both ends, and one test enumerates its 189 states. It removes seven booleans and every use of the flags outside the frame, but the source has grown by 218 lines. |
 | [closed-ports](decisions/handoffs/closed-ports.md) | A closed port makes a peer suspect and ends waiting calls, but no confirmed reference. |
+| [cores-of-a-giver](decisions/handoffs/cores-of-a-giver.md) | Passing the partition's lock on between two datagrams, and dialling from all partitions, let four cores send about 2.5 times the assignments of one, at best. Messages with 32 gifts still gain nothing, since each certificate is computed under the lock of another partition. |
 | [definite-handoffs](decisions/handoffs/definite-handoffs.md) | A start window makes a handoff's error definite without a round trip. |
 | [deposit-free-certificates](decisions/handoffs/deposit-free-certificates.md) | A gift is a MAC under the giver's session key, and costs the host nothing until it is redeemed. |
 | [drain](decisions/handoffs/drain.md) | Givers report checkpoints of count and expiry, so a drain waits only for valid certificates. |
@@ -45,6 +47,8 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [late-timeouts](decisions/handoffs/late-timeouts.md) | A timeout that the program sets is a fixed deadline. A starved driver bounds its reads by time, and waits for one slow pass. |
 | [lying-givers](decisions/handoffs/lying-givers.md) | Only a callee's proof lets a recipient send a call again. |
 | [ordering](decisions/handoffs/ordering.md) | A fence in the certificate and a queue for each gift replace embargoes. |
+| [overloaded-giver](decisions/handoffs/overloaded-giver.md) | A driver empties its socket before it starts further exchanges, answers before it asks, and runs the timers of silence on the arrival time of what it has read. 50,000 assignments in a second then take 3.2 datagrams each instead of 21, and none is dropped. |
+| [overloaded-host](decisions/handoffs/overloaded-host.md) | A busy host lists the peers that its queue has no room for, and invites the next one whenever a handshake starts. Reserved times were tried first, and failed whenever the host was slower during the stampede than afterwards. |
 | [replayed-first-messages](decisions/handoffs/replayed-first-messages.md) | A session replaces another, or a ticket, only once its initiator has answered. |
 | [silent-giver-rule](decisions/handoffs/silent-giver-rule.md) | While a gift waits for a handler of a silent giver, every wait for that giver's session ends. That closes K13, and replaces the tracking of callbacks. |
 | [skip-decisions](decisions/handoffs/skip-decisions.md) | A refusal stops its queue until the holder decides. This replaced the hold and the provisional mark. |
@@ -59,7 +63,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [blocked-handlers](decisions/scheduling/blocked-handlers.md) | A watchdog replaces a driver that user code blocks. |
 | [call-cost](decisions/scheduling/call-cost.md) | The profile of a small call is flat, so gains come from many small changes. |
 | [cold-wake-ups](decisions/scheduling/cold-wake-ups.md) | At peak, a wake-up less and denser code each save 2%; fewer locks and clock readings save nothing. |
-| [detached-overload](decisions/scheduling/detached-overload.md) | An overloaded host reports the wait of detached calls, and their caller keeps only 400 ms of work under way. After 15 s at three times its capacity, a host recovers in 0.5 s instead of 30 s. |
+| [detached-overload](decisions/scheduling/detached-overload.md) | An overloaded host reports the wait of detached calls, and their caller keeps only 400 ms of work under way. After 15 s at three times its capacity, a host recovers in 1.5 s instead of 30 s. |
 | [driver-heuristics](decisions/scheduling/driver-heuristics.md) | Prefetching earned 2% and is gone; polling, extra reads and timer rearming earn their place. |
 | [handler-scheduling](decisions/scheduling/handler-scheduling.md) | Handlers on the driver's task. Replaced by blocked-handlers and service-order. |
 | [multi-core-host](decisions/scheduling/multi-core-host.md) | One endpoint for all cores. Replaced by the partitions of session-ownership. |
@@ -144,6 +148,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | Entry | Conclusion |
 |---|---|
 | [baseline](measurements/baseline.md) | Figures of earlier versions on one machine. |
+| [blob-interfaces](measurements/blob-interfaces.md) | A blob costs about what a stream does through each interface, and saves 1 GB in about half the time. The worst gap was the command's 15 ms wait for a delayed acknowledgement at its exit, which is gone; the next is the copy in Python's `read_all`. |
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | On one machine, release 0.3.0 takes about 7% more CPU time than 0.2.0, within the noise of single runs. |
 | [cost-of-the-new-core](measurements/cost-of-the-new-core.md) | Figures of earlier versions on one machine. |
 | [cost-of-version-4](measurements/cost-of-version-4.md) | On one machine, the job p99 fell by 17% at peak and 43% for wide jobs. |
@@ -173,6 +178,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [detached-calls-at-shutdown](bugs/call-state/detached-calls-at-shutdown.md) | A shutdown discarded detached calls, and reported clean |
 | [detached-first-message](bugs/call-state/detached-first-message.md) | A call that was detached just after it was sent broke its reference after a short pause |
 | [dropped-nested-call](bugs/call-state/dropped-nested-call.md) | Later calls do not depend on a dropped, pipelined call of `with_context` |
+| [fence-reported-as-admission](bugs/call-state/fence-reported-as-admission.md) | A large call's wait for a fence was reported as admission |
 | [gift-of-cancelled-pipeline](bugs/call-state/gift-of-cancelled-pipeline.md) | The recipient of a pipelined gift got `Ok` from the incomplete object of a cancelled handler |
 | [held-nested-call](bugs/call-state/held-nested-call.md) | A nested call that was held but not polled missed its cancellation |
 | [interrupt-skips-call](bugs/call-state/interrupt-skips-call.md) | Ctrl-C on a Python host skipped a detached call |
@@ -302,7 +308,10 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [failed-save](bugs/file-streams/failed-save.md) | A failed `save` had replaced the file |
 | [mapped-file](bugs/file-streams/mapped-file.md) | A file that was rewritten through `mmap` during its stream arrived mixed |
 | [read-stream-sent-empty](bugs/file-streams/read-stream-sent-empty.md) | A stream that had been read was sent as an empty one |
+| [reopen-deadlock](bugs/file-streams/reopen-deadlock.md) | Saves of immutable files timed out when descriptors were scarce |
 | [restored-mtime](bugs/file-streams/restored-mtime.md) | A file that was rewritten during its stream arrived mixed |
+| [results-before-reads](bugs/file-streams/results-before-reads.md) | A caller that awaited all its files before it read any timed out |
+| [reused-inode](bugs/file-streams/reused-inode.md) | The stream of an immutable file continued with the file that had replaced it |
 | [save-group](bugs/file-streams/save-group.md) | `save` let another group read a private file |
 | [save-link-count](bugs/file-streams/save-link-count.md) | A crash after `save` lost the new file and the earlier one |
 | [save-owner](bugs/file-streams/save-owner.md) | `save` failed with `EPERM` in a process that had only `CAP_CHOWN` |
@@ -496,6 +505,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [corrupt-record](bugs/tercet-build/corrupt-record.md) | A damaged record was served as a successful result |
 | [cut-off-gateway](bugs/tercet-build/cut-off-gateway.md) | A gateway that was cut off from a live shard denied what that shard had confirmed |
 | [cut-scheduler](bugs/tercet-build/cut-scheduler.md) | A scheduler that reached no shard or worker failed healthy actions |
+| [damaged-range](bugs/tercet-build/damaged-range.md) | A range of a blob that was damaged during its download was returned as right |
 | [directory-only-result](bugs/tercet-build/directory-only-result.md) | The action cache ignored `root_directory_digest` |
 | [discarded-attempt](bugs/tercet-build/discarded-attempt.md) | A discarded result reached the client after its scheduler was killed |
 | [drain-after-gateway](bugs/tercet-build/drain-after-gateway.md) | A paused gateway made each shard's stop take 21 s instead of 11 s |

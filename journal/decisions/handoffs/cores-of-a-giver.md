@@ -1,7 +1,7 @@
 # A giver on several cores
 
-**Conclusion.** Passing the partition's lock on between two datagrams, and dialling from all partitions, let four cores send about 2.5 times the
-assignments of one, at best. Messages with 32 gifts still gain nothing, since each certificate is computed under the lock of another partition.
+**Conclusion.** Passing the partition's lock on between two datagrams, and dialling from all partitions, let four cores send 2 to 2.5 times the
+assignments of one, at best. Messages with 32 gifts are still slower than on one, since each certificate is computed under the lock of another partition.
 
 ## Problem
 
@@ -28,6 +28,8 @@ behind idle-priority compilers. Results for four cores therefore varied by a fac
 | Only the gifts in batches, five runs | 52 to 146 | 33 to 57 | 6.3 to 9.8 |
 | Also the lock, five runs | 60 to 229 | 39 to 117 | 5.0 to 10.9 |
 | Also the dials, six runs | 67 to 176 | 48 to 100 | 4.4 to 9.7 |
+
+Two later runs of the final code had 40 and 130 with one gift, beside 49 and 65 on one core, and 7.4 and 11.6 with 32 gifts, beside 17 and 20.
 
 If the scheduler dials its workers, three alternating runs do separate the variants:
 

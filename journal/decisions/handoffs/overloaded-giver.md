@@ -38,6 +38,9 @@ All runs are on loopback, on a machine that was shared with compilers and tests.
 
 Later runs of the final code took 0.51 and 0.62 s, around one of 746687a with 7.1 s.
 
+With 746687a, `load_of_a_giver_does_not_grow_with_its_backlog` takes 5.8 datagrams for an assignment instead of 3.0. `wide` and a stampede of 5,000 are unchanged within the noise of three
+alternating runs. Lone calls were 9% fewer at the median, with overlapping ranges; their instructions rose by 5%, together with the other changes of this release.
+
 **Starved schedulers.** 150 schedulers shared one core, with sessions to 400 shards each and 6,000 assignments in flight. In one run of 8 s each, 746687a made 5,147 dials and
 11,700 assignments a second, at 7.4 datagrams each. The new code made no dial and 14,600 assignments, at 4.8.
 

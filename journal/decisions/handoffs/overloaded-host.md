@@ -63,10 +63,18 @@ slept past its own deadline, if that was shorter or the host had accepted its co
 
 The host is now busy throughout, so only the cost of a peer is left. In a profile of one core, X25519 has 54% of an unknown peer, the kernel 15% and the protocol 14%.
 
-On four cores, a run on quiet cores had a p99 of 1.4 s for unknown peers at 176 µs each, against 2.2 s for 746687a. A p99 of 0.8 s needs 144 µs. Returning peers cost about 60 µs
-while the host keeps up, which is 80% of four cores at 50,000 a second; their p99 was then 20 to 160 ms in both versions, at half the size on two cores. A host that falls behind pays about
-105 µs, since deferrals and the peers' releases then add to the same second, and had a p99 of 0.5 to 1.5 s. While other processes took over half of the host's cores, returning peers had 3.7 and 4.8 s, against 1.9
-and 3.2 s for 746687a, whose socket drops what it cannot handle for free. That comparison needs an idle machine.
+On four cores, the shared machine did not separate the versions. In the last two pairs, the host had under 80% of its cores.
+
+| 50,000 peers, four cores: p99, s | First pair, with an earlier version | While other processes took half of the cores | Last two pairs |
+|---|---|---|---|
+| Unknown, 746687a | 2.2 | 3.6, 6.2 | 2.7, 2.4 |
+| Unknown, invitations | 1.4 | 3.1, 5.4 | 2.9, 2.9 |
+| Returning, 746687a | 0.025 | 1.9, 3.2 | 0.043, 1.8 |
+| Returning, invitations | 0.51 | 4.8, 3.7 | 0.76, 0.046 |
+
+An unknown peer costs 176 to 219 µs there, and a p99 of 0.8 s needs 144. The last pairs may show a real loss: 208 and 219 µs against 181 and 189. One untested guess is that offload threads,
+which compete with the four drivers, start more often behind the short queue. A returning peer costs 52 to 64 µs while the host keeps up, which is up to 80% of four cores. A host that falls behind
+pays 80 to 110, since deferrals and the peers' releases then add to the same second. Its socket no longer drops anything, against 51,000 datagrams at 746687a.
 
 The profile of a returning peer is flat, with no function above 4%: protocol 44%, kernel 25%, allocation 10%, hashes and ciphers 9%. The largest functions are those that first touch a session's memory, such as
 `advance`, `compute_load` and `handle_timeout`. All keyed hashes together take 2.5%, and a certificate's second verification is one of about a dozen, so we kept it. It also notices a giver that was evicted while the handshake waited.
