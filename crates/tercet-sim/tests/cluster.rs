@@ -52,6 +52,15 @@ fn stampede_in_both_directions_keeps_the_link_busy() {
     assert_run_passes(generate_plan(Scenario::Stampede, 81_467, 200, 20), &["link bytes sent"]);
 }
 
+/// K18. The queue is shorter than those of the scenario, so that the failure does not depend on the seed.
+#[test]
+#[should_panic(expected = "collapse: the transfers took")]
+fn stampede_in_both_directions_fills_a_link_with_a_short_queue() {
+    let bottleneck =
+        Bottleneck { mbit_per_s: 500, max_wait: Duration::from_millis(3), foreign_delay: [Duration::ZERO; 2] };
+    assert_run_passes(generate_plan(Scenario::Stampede, 2, 100, 1).with_bottleneck(bottleneck), &["link bytes sent"]);
+}
+
 #[test]
 fn stampede_keeps_its_rate_under_a_delay_that_it_does_not_cause() {
     let foreign_delay = [1, 8].map(Duration::from_millis);
