@@ -418,3 +418,18 @@ fn keep_the_deadline_of_a_call_whose_datagrams_are_read_out_of_order() {
         assert_eq!(deadline, Some(start + Duration::from_secs(expected_seconds)), "call_index={call_index}");
     }
 }
+
+#[test]
+fn keep_the_deadline_of_a_cancelled_call_whose_large_payload_is_delayed() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let (start, timeout) = (network.now, Duration::from_secs(10));
+    let id = network.start_call(reference, OutgoingCall { timeout: Some(timeout), ..create_call(vec![0; 1 << 20]) });
+    network.endpoints[CALLER].call(id).cancel();
+    network.poll_endpoint(CALLER);
+    network.isolated = Some(CALLER);
+    network.run_for(Duration::from_secs(2));
+    network.isolated = None;
+    network.run_until(|network| !network.requests[HOST].is_empty());
+    assert_eq!(network.requests[HOST][0].deadline, Some(start + timeout));
+}
