@@ -15,8 +15,15 @@ use crate::{
     metric::Latencies,
     process::StartBarrier,
     systems::{
-        Client, NotServed, Operation, Target, Ticket, capnp::CapnpClient, floor_tcp::TcpClient, floor_udp::UdpClient,
-        tarpc::BenchClient, tercet::TercetClient, tls::TlsTarget, tonic::TonicClient,
+        Client, NotServed, Operation, Target, Ticket,
+        capnp::CapnpClient,
+        floor_tcp::TcpClient,
+        floor_udp::UdpClient,
+        quinn::{QuinnClient, QuinnTicket},
+        tarpc::BenchClient,
+        tercet::TercetClient,
+        tls::TlsTarget,
+        tonic::TonicClient,
     },
 };
 
@@ -96,6 +103,10 @@ impl Generator {
             Target::Tonic(target) => self.run_with::<TonicClient>(create_dialers(target)?, barrier).await,
             Target::Tarpc(target) => self.run_with::<BenchClient>(create_dialers(target)?, barrier).await,
             Target::Capnp(target) => self.run_with::<CapnpClient>(create_dialers(target)?, barrier).await,
+            Target::Quinn(target) => {
+                let tickets = (0..ticket_count).map(|_| QuinnTicket::bind(target, self.load.operation));
+                self.run_with::<QuinnClient>(tickets.collect::<Result<_>>()?, barrier).await
+            }
             Target::TcpFloor(address) => self.run_with::<TcpClient>(vec![*address; ticket_count], barrier).await,
             Target::UdpFloor(address) => {
                 let tickets = try_join_all((0..ticket_count).map(|_| UdpClient::bind(*address))).await?;

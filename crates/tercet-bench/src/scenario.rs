@@ -22,6 +22,8 @@ const STAMPEDE_PEER_COUNT: usize = 5000;
 const PIPELINE_DEPTH: usize = 64;
 /// The default of `net.core.rmem_max` on most Linux distributions.
 const STOCK_SOCKET_BUFFER_BYTES: usize = 212_992;
+/// The systems that are compared in calls and transfers, apart from the floors.
+const COMPARED_SYSTEMS: [System; 5] = [System::Tercet, System::Tonic, System::Tarpc, System::Capnp, System::Quinn];
 const LATENCY_METRICS: &[Metric] = &[P50Ms, P99Ms];
 const THROUGHPUT_METRICS: &[Metric] = &[CpuUsPerOp, OpsPerS, P99Ms, BusyCores];
 const BULK_METRICS: &[Metric] = &[GbPerCpuS, BusyCores];
@@ -107,7 +109,7 @@ impl Scenario {
                     schedule: Schedule::RepeatedContact { window: SECOND },
                 };
                 // A dropped capnp-rpc client keeps its connection, so its earlier contact would not end.
-                for system in [System::Tercet, System::Tonic, System::Tarpc, System::UdpFloor] {
+                for system in [System::Tercet, System::Tonic, System::Tarpc, System::Quinn, System::UdpFloor] {
                     plan.add_trial(MAIN_VARIANT, Trial::new(system, load), &[P50Ms, P99Ms, CpuUsPerOp]);
                 }
             }
@@ -152,7 +154,7 @@ impl Plan {
         let load = self.create_sequential_load(Operation::SMALL_CALL);
         self.add_comparison(MAIN_VARIANT, System::UdpFloor, load, &[P50Ms, P99Ms, CpuUsPerOp]);
         // Tercet polls between close packets by itself. This variant gives every system the same advantage.
-        for system in [System::Tercet, System::Tonic, System::Tarpc, System::Capnp, System::UdpFloor] {
+        for system in COMPARED_SYSTEMS.into_iter().chain([System::UdpFloor]) {
             let mut trial = Trial::new(system, self.create_saturating_load(1, 1, Operation::SMALL_CALL));
             trial.host.busy_poll = true;
             self.add_trial("polling", trial, LATENCY_METRICS);
@@ -163,7 +165,7 @@ impl Plan {
         // One peer cannot saturate the host, because each side waits while the other processes a batch.
         for (variant, peer_count) in [(MAIN_VARIANT, 8), ("one_peer", 1)] {
             let load = self.create_saturating_load(peer_count, PIPELINE_DEPTH, Operation::SMALL_CALL);
-            self.add_frameworks(variant, load, THROUGHPUT_METRICS);
+            self.add_compared_systems(variant, load, THROUGHPUT_METRICS);
             let load = self.create_saturating_load(peer_count, 1, Operation::EchoBatch { count: PIPELINE_DEPTH });
             self.add_trial(variant, Trial::new(System::TcpFloor, load), THROUGHPUT_METRICS);
         }
@@ -360,12 +362,12 @@ impl Plan {
     }
 
     fn add_comparison(&mut self, variant: &str, floor: System, load: Load, metrics: &'static [Metric]) {
-        self.add_frameworks(variant, load, metrics);
+        self.add_compared_systems(variant, load, metrics);
         self.add_trial(variant, Trial::new(floor, load), metrics);
     }
 
-    fn add_frameworks(&mut self, variant: &str, load: Load, metrics: &'static [Metric]) {
-        for system in [System::Tercet, System::Tonic, System::Tarpc, System::Capnp] {
+    fn add_compared_systems(&mut self, variant: &str, load: Load, metrics: &'static [Metric]) {
+        for system in COMPARED_SYSTEMS {
             self.add_trial(variant, Trial::new(system, load), metrics);
         }
     }

@@ -4,6 +4,8 @@ pub mod capnp;
 mod cipher;
 pub mod floor_tcp;
 pub mod floor_udp;
+pub mod quinn;
+mod records;
 pub mod tarpc;
 pub mod tercet;
 pub mod tls;
@@ -40,6 +42,7 @@ pub enum System {
     Tonic,
     Tarpc,
     Capnp,
+    Quinn,
     #[strum(to_string = "floor")]
     UdpFloor,
     #[strum(to_string = "floor")]
@@ -169,6 +172,7 @@ pub enum Target {
     Tonic(tls::TlsTarget),
     Tarpc(tls::TlsTarget),
     Capnp(tls::TlsTarget),
+    Quinn(tls::TlsTarget),
     UdpFloor(SocketAddr),
     TcpFloor(SocketAddr),
 }
@@ -215,6 +219,7 @@ pub async fn start_host(host: &Host) -> Result<Target> {
         System::Tonic => Target::Tonic(tonic::start_host(host).await?),
         System::Tarpc => Target::Tarpc(tarpc::start_host(host.network, None)?),
         System::Capnp => Target::Capnp(capnp::start_host(host.network)?),
+        System::Quinn => Target::Quinn(quinn::start_host(host.network)?),
         System::UdpFloor => Target::UdpFloor(floor_udp::start_host(host.network)?),
         System::TcpFloor => Target::TcpFloor(serve_tcp(host.network, floor_tcp::serve_connection)?),
     })

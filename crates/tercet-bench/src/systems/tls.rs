@@ -19,11 +19,17 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use super::{Network, connect_tcp, serve_tcp};
 
-const SERVER_NAME: &str = "localhost";
+pub const SERVER_NAME: &str = "localhost";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TlsTarget {
-    address: SocketAddr,
+    pub address: SocketAddr,
+    pub credentials: Credentials,
+}
+
+/// What a client needs to authenticate itself and the host.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Credentials {
     authority: Vec<u8>,
     client_identity: Identity,
 }
@@ -50,6 +56,17 @@ pub fn serve_tls<F>(
 where
     F: Future<Output = Result<()>> + 'static,
 {
+    let (config, credentials) = create_server_config(network)?;
+    let acceptor = TlsAcceptor::from(Arc::new(config));
+    let address = serve_tcp(network, move |stream| {
+        let (handshake, serve) = (acceptor.accept(stream), serve.clone());
+        async move { serve(handshake.await?).await }
+    })?;
+    Ok(TlsTarget { address, credentials })
+}
+
+/// Creates a CA, and returns a server's configuration and the credentials of its clients.
+pub fn create_server_config(network: Network) -> Result<(ServerConfig, Credentials)> {
     let (authority, issuer) = generate_authority()?;
     let Identity { certificate, key } = generate_identity(&issuer)?;
     let verifier = WebPkiClientVerifier::builder_with_provider(build_roots(&authority)?, build_provider()).build()?;
@@ -59,23 +76,25 @@ where
         .with_single_cert(vec![certificate.into()], PrivateKeyDer::Pkcs8(key.into()))?;
     config.send_tls13_tickets = network.has_tls_tickets.into();
     config.session_storage = ServerSessionMemoryCache::new(if network.has_tls_tickets { 1 << 16 } else { 1 });
-    let acceptor = TlsAcceptor::from(Arc::new(config));
-    let address = serve_tcp(network, move |stream| {
-        let (handshake, serve) = (acceptor.accept(stream), serve.clone());
-        async move { serve(handshake.await?).await }
-    })?;
-    Ok(TlsTarget { address, authority, client_identity: generate_identity(&issuer)? })
+    Ok((config, Credentials { authority, client_identity: generate_identity(&issuer)? }))
 }
 
 impl TlsTarget {
     pub fn create_dialer(&self) -> Result<Dialer> {
+        let connector = Arc::new(self.credentials.create_client_config()?).into();
+        Ok(Dialer { address: self.address, connector, must_resume: false })
+    }
+}
+
+impl Credentials {
+    pub fn create_client_config(&self) -> Result<ClientConfig> {
         let Identity { certificate, key } = self.client_identity.clone();
         let mut config = ClientConfig::builder_with_provider(build_provider())
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(build_roots(&self.authority)?)
             .with_client_auth_cert(vec![certificate.into()], PrivateKeyDer::Pkcs8(key.into()))?;
         config.resumption = Resumption::in_memory_sessions(16);
-        Ok(Dialer { address: self.address, connector: Arc::new(config).into(), must_resume: false })
+        Ok(config)
     }
 }
 
