@@ -18,6 +18,6 @@ the ticket, the initiator sends the same payload in a full handshake, and 0.3.0 
 also stores the host's incarnation, and counts only if the credential is a certificate of that incarnation, which no other process
 accepts. References that survive a restart will need another proof.
 
-**Where the set is stored.** In `Link` it took that structure from 656 to 664 bytes, and into the next allocation class. `SessionLink` had padding.
+**Where the set is stored.** In `Link` it took that structure from 656 to 664 bytes, beyond the bound of its size test. `SessionLink` had padding.
 
 **An unknown call update** breaks its reference. Skipping it would be simpler, but a later update may forbid a call to run.

@@ -5,17 +5,13 @@ use std::iter;
 use itertools::Itertools;
 
 use super::{document::Report, failures::create_failure_table, table::Table};
-use crate::{plan::Plan, workload::Baseline};
+use crate::plan::Plan;
 
 pub fn render_document(plan: &Plan, report: &Report) -> String {
-    let system = match plan.baseline {
-        None => "Tercet",
-        Some(Baseline::PlainSockets) => "plain sockets",
-        Some(Baseline::Grpc { .. }) => "gRPC",
-        Some(Baseline::HarnessOnly) => "the harness alone",
-    };
+    // The name of a workload on a baseline already ends with that system.
+    let system = if plan.baseline.is_none() { " on Tercet" } else { "" };
     let mut blocks = vec![
-        format!("# {} on {system}", escape_text(&report.workload)),
+        format!("# {}{system}", escape_text(&report.workload)),
         format!("{} Verdict: {}. {}", report.describe_run(), report.verdict, report.latency_method),
     ];
     for breakdown in &report.breakdowns {
