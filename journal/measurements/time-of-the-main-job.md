@@ -27,7 +27,7 @@ Each is **one run** with default settings, followed by the same schedule on plai
 | `stampede-download`, one machine: last transfer | 43 s | 15 s | 13 to 19 s | Busy: the shard's core is 99% used, over half of it in the kernel. | Fewer, larger writes; see the [transfer entries](../README.md#streams). |
 | The same, fleet | 52 s; residents' p99 18 ms | 90% at 30 s, and one job failed; residents' p99 1,606 ms | 10 to 14 s | Busy: the shard computes for 77% of the time, and waits for its core, which the tunnel also uses, for 20%. | Less CPU time for a byte. The shard also grew by 394 MiB, against a limit of 96. |
 | The same, fleet: first result p99 | 393 ms | 1,655 ms | 28 ms | Busy: 5,000 handshakes queue for that core. | A cheaper first contact. |
-| `gigabytes`, one machine: artifact slowdown p50; p99 | 1.02; 16 | | 1; 5 allowed | Waiting for links. The hottest shard's core is also 90% used. | Short artifacts are 15 to 21 times their limit at p99, so they wait behind long ones. |
+| `gigabytes`, one machine: artifact slowdown p50; p99 | 1.02; 16 | 0.92; 13 | 1; 5 allowed | Waiting for links. The hottest shard's core is also 90% used. | Short artifacts are 15 to 21 times their limit at p99, so they wait behind long ones. |
 
 `peak` on one machine gave no usable table: the hypervisor withheld 34% of that machine, and the job p99 was 1.3 s on Tercet and 5.4 s on plain
 sockets. The table did name the cause: 66 of the 67 slowest jobs used one shard, which waited for a core for half of the time.
