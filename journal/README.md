@@ -30,6 +30,13 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [slow-peers](decisions/applications/slow-peers.md) | Sessions keep moving averages, and a fleet view takes the median of the observers. |
 | [timings](decisions/applications/timings.md) | Each node always divides its operations into phases that add up to their total, from its own clock and the durations that its peer reports. That costs a lone call 1.3% of its instructions, and a pipelined one 4.4%. |
 
+### blobs
+
+| Entry | Conclusion |
+|---|---|
+| [mesh](decisions/blobs/mesh.md) | A random mesh in which each source offers about eight transfers at a time gives 32 to 48 recipients a median of 1.15 to 1.2 times one copy's time, where the headers alone cost 1.07. With 192 recipients on one machine the CPU is the limit, and a third of it goes to the transfer scheduler's small grants. |
+| [one-recipient](decisions/blobs/one-recipient.md) | A resumed fetch verifies its partial file instead of trusting a record of it, and a source verifies every range that it sends. One recipient gets 10 to 13 Gbit/s, more than a stream, but half of the aim, because a session has one connection. |
+
 ### handoffs
 
 | Entry | Conclusion |
@@ -38,7 +45,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [call-options](decisions/handoffs/call-options.md) | A call is queued before its options are set, which the protocol must tolerate. |
 | [call-terms](decisions/handoffs/call-terms.md) | `CallTerms` holds the state of a call at both ends, and one test enumerates its 189 states. It removes seven booleans and every use of the flags outside the frame, but the source has grown by 218 lines. |
 | [closed-ports](decisions/handoffs/closed-ports.md) | A closed port makes a peer suspect and ends waiting calls, but no confirmed reference. |
-| [cores-of-a-giver](decisions/handoffs/cores-of-a-giver.md) | Passing the partition's lock on between two datagrams, and dialling from all partitions, let four cores send about 2.5 times the assignments of one, at best. Messages with 32 gifts still gain nothing, since each certificate is computed under the lock of another partition. |
+| [cores-of-a-giver](decisions/handoffs/cores-of-a-giver.md) | Passing the partition's lock on between two datagrams, and dialling from all partitions, let four cores send 2 to 2.5 times the assignments of one, at best. Messages with 32 gifts are still slower than on one, since each certificate is computed under the lock of another partition. |
 | [definite-handoffs](decisions/handoffs/definite-handoffs.md) | A start window makes a handoff's error definite without a round trip. |
 | [deposit-free-certificates](decisions/handoffs/deposit-free-certificates.md) | A gift is a MAC under the giver's session key, and costs the host nothing until it is redeemed. |
 | [drain](decisions/handoffs/drain.md) | Givers report checkpoints of count and expiry, so a drain waits only for valid certificates. |
@@ -159,8 +166,15 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [fleet](measurements/fleet.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [job-roofline](measurements/job-roofline.md) | A job needs one and a half round trips and four wake-ups. |
 | [shared-cores](measurements/shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
+| [time-of-the-main-job](measurements/time-of-the-main-job.md) | At the brief's rates a fleet mostly waits: the median job takes 1.7 times two round trips, and the tail belongs to machines whose cores the hypervisor withholds. In a stampede of downloads the shard's core is full, and a job waits for its turn. |
 
 ## Bugs
+
+### blobs
+
+| Entry | Symptom |
+|---|---|
+| [first-review](bugs/blobs/first-review.md) | A save committed another fetch's file, and a hash gave access to an interrupted upload |
 
 ### call-state
 
@@ -286,6 +300,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [late-timeouts](bugs/driver-starvation/late-timeouts.md) | A starved caller's timeouts came after a plain timer |
 | [light-client](bugs/driver-starvation/light-client.md) | An overloaded host refused a light client |
 | [nested-blocking](bugs/driver-starvation/nested-blocking.md) | Handlers that blocked on nested calls stopped the node for good |
+| [port-after-shutdown](bugs/driver-starvation/port-after-shutdown.md) | A node's port could stay bound after `shutdown` had returned |
 | [rolling-restart-on-one-machine](bugs/driver-starvation/rolling-restart-on-one-machine.md) | Two fleet workloads fail on one machine |
 | [session-lockout](bugs/driver-starvation/session-lockout.md) | A starved host accepted no session, and stalled its gifts |
 | [stalled-gifts](bugs/driver-starvation/stalled-gifts.md) | A starved host delays the first calls of gifts (partly open) |
