@@ -13,6 +13,8 @@ const PERIOD_SECONDS: u64 = 30;
 const QUEUE_PERIOD: Duration = Duration::from_millis(50);
 /// The node's queue may have doubled since they were made, and grown by this.
 const QUEUE_MARGIN: Duration = Duration::from_millis(4);
+/// A smaller difference may be the queue's own variation. Correcting those raised the base delays of a whole stampede.
+const MIN_GUESS_ERROR: Duration = Duration::from_millis(6);
 
 /// All durations are in units of `UNIT_MICROS`, and saturate at about a second.
 #[derive(smart_default::SmartDefault)]
@@ -31,8 +33,6 @@ impl BaseDelay {
     /// Returns the queueing delay of `sample`. `find_queue_delay` returns what the node's queue can have added to it.
     #[inline]
     pub fn add_sample(&mut self, now: Time, sample: Duration, find_queue_delay: impl FnOnce() -> Duration) -> Duration {
-        let count_units =
-            |duration: Duration| (duration.as_micros() as u64 / UNIT_MICROS).min((u16::MAX - 1).into()) as u16;
         let (period, sample) = (((now - Time::ZERO).as_secs() / PERIOD_SECONDS) as u16, count_units(sample));
         match period.wrapping_sub(std::mem::replace(&mut self.period, period)) {
             0 => {}
@@ -45,8 +45,29 @@ impl BaseDelay {
             sample - self.minimums[1]
         });
         (self.minimums[1], self.min_delay) = (self.minimums[1].min(sample), self.min_delay.min(delay));
-        Duration::from_micros(u64::from(delay) * UNIT_MICROS)
+        to_duration(delay)
     }
+
+    /// Returns `delay` without the part of an earlier guess that the node's present `queue_delay` refutes. A distant peer's
+    /// first round trip looks like a nearby one behind a queue.
+    #[inline]
+    pub fn correct_guess(&mut self, delay: Duration, queue_delay: Duration) -> Duration {
+        let error = count_units(delay.saturating_sub(2 * queue_delay)).min(self.min_delay);
+        if to_duration(error) < MIN_GUESS_ERROR {
+            return delay;
+        }
+        self.minimums = self.minimums.map(|minimum| minimum.saturating_add(error));
+        self.min_delay -= error;
+        delay - to_duration(error)
+    }
+}
+
+fn count_units(duration: Duration) -> u16 {
+    (duration.as_micros() as u64 / UNIT_MICROS).min((u16::MAX - 1).into()) as u16
+}
+
+fn to_duration(unit_count: u16) -> Duration {
+    Duration::from_micros(u64::from(unit_count) * UNIT_MICROS)
 }
 
 /// What the sessions with transfers have measured recently, in all partitions.
@@ -66,6 +87,10 @@ impl RecentDelays {
             (self.period_end, self.expiry) = (now + period, now + 2 * period);
         }
         self.periods[1] = self.periods[1].into_iter().chain([(min_base, max_delay)]).reduce(merge_extremes);
+    }
+
+    pub fn find_min_base(&self) -> Duration {
+        self.periods.into_iter().flatten().map(|(min_base, _)| min_base).min().unwrap_or_default()
     }
 
     /// Returns the most that the node's queue can have added to `round_trip`. Too little would let each new session raise

@@ -109,7 +109,11 @@ impl Transfers {
         let (now, sample, schedulers) = (times[2], times[2] - times[0], &mut self.schedulers);
         let find_queue_delay =
             || schedulers[0].find_queue_delay(now, sample).max(schedulers[1].find_queue_delay(now, sample));
-        let delay = path.round_trip.add_sample(now, sample, find_queue_delay);
+        let mut delay = path.round_trip.add_sample(now, sample, find_queue_delay);
+        let queue_delays = schedulers.iter().filter_map(|scheduler| scheduler.get_queue_delay(now));
+        if let Some(queue_delay) = queue_delays.reduce(|sum, delay| sum + delay) {
+            delay = path.round_trip.correct_guess(delay, queue_delay);
+        }
         let delays = path.one_way.split_delay(times, delay);
         let has_transfers =
             traffic != Traffic::Messages || schedulers.iter().any(|scheduler| scheduler.is_probed(now, key));

@@ -76,6 +76,8 @@ pub(super) struct PacerStatus {
     pub is_fallback: bool,
     pub rate: f64,
     pub queue_depth: Duration,
+    /// The lowest delay of the latest samples, if the link's rate is configured.
+    pub queue_delay: Option<Duration>,
     pub base_round_trip: Duration,
     /// Until when the samples of datagrams make those of connections unnecessary.
     pub measured_until: Time,
@@ -121,7 +123,8 @@ impl Pacer {
             is_fallback: fallback.is_active(),
             rate: self.controller.rate,
             queue_depth: *queue_depth,
-            base_round_trip: self.controller.find_base_round_trip(),
+            queue_delay: self.controller.get_reliable_delay(),
+            base_round_trip: self.recent_delays.find_min_base(),
             measured_until: self.measured_until,
         }
     }

@@ -145,6 +145,12 @@ impl RateController {
         self.updated_at = self.updated_at + duration;
     }
 
+    /// A node that must find its link's rate makes the queue swing, and one low sample would then refute correct guesses of
+    /// base delays (`journal/decisions/streams/link-rate.md`).
+    pub fn get_reliable_delay(&self) -> Option<Duration> {
+        (self.max_rate < f64::MAX).then_some(self.delays.0)
+    }
+
     pub fn find_base_round_trip(&self) -> Duration {
         self.delays.1.saturating_sub(self.delays.0)
     }

@@ -278,6 +278,12 @@ impl TransferScheduler {
         self.concurrency.record_cpu_usage(is_saturated, self.status.base_round_trip);
     }
 
+    /// Returns the lowest delay of the latest samples, if the link's rate is configured and they are recent.
+    #[inline]
+    pub(super) fn get_queue_delay(&self, now: Time) -> Option<Duration> {
+        self.status.queue_delay.filter(|_| now < self.status.measured_until)
+    }
+
     pub(super) fn record_new_session(&mut self, now: Time) {
         self.update_pacer(now, |pacer| pacer.contention.record_new_session(now));
     }

@@ -623,6 +623,16 @@ fn run_more_transfers_on_a_long_round_trip_while_the_cpu_is_saturated() {
     assert_eq!(count_pending_sources(&mut transfers, &mut now), 88);
 }
 
+#[test]
+fn correct_the_base_delay_of_a_distant_session_once_the_queue_is_empty() {
+    let (mut base_delay, sample) = (BaseDelay::default(), 14 * MILLISECOND);
+    // The sample, the node's queue, and the expected queueing delay.
+    for (sample, queue_ms, expected_ms) in [(sample, 6, 12), (sample, 0, 0), (sample + 8 * MILLISECOND, 0, 8)] {
+        let delay = base_delay.add_sample(Time::ZERO, sample, || 12 * MILLISECOND);
+        assert_eq!(base_delay.correct_guess(delay, queue_ms * MILLISECOND), expected_ms * MILLISECOND);
+    }
+}
+
 /// K62.
 #[test]
 #[should_panic(expected = "an empty queue")]

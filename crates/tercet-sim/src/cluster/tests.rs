@@ -2,10 +2,13 @@
 
 use std::io::{Seek, Write};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tercet::{ByteStream, Node, NodeKey};
 use tercet_check::NodeName;
@@ -198,4 +201,47 @@ fn defer_the_calls_of_a_method_whose_buffers_have_an_owner() {
 fn short_download_passes_long_ones_that_are_built_in_memory() {
     let (_, duration) = run_simulation(measure_late_download(|content| content.to_vec().into()));
     assert!(duration < Duration::from_millis(200), "the short download took {duration:?}");
+}
+
+/// Produces chunks of 128 KiB, and is pending before each. Counts the bytes that it has produced.
+struct ChunkHost(Arc<AtomicUsize>);
+
+impl Cache for ChunkHost {
+    async fn download(&self, length: usize) -> ByteStream {
+        const CHUNK_BYTES: usize = 128 * KIB;
+        let produced_bytes = self.0.clone();
+        ByteStream::from_stream(stream::iter(0..length / CHUNK_BYTES).then(move |_| {
+            let produced_bytes = produced_bytes.clone();
+            async move {
+                tokio::task::yield_now().await;
+                produced_bytes.fetch_add(CHUNK_BYTES, Relaxed);
+                Ok::<_, std::io::Error>(slice_content(0, CHUNK_BYTES))
+            }
+        }))
+    }
+}
+
+#[test]
+fn waiting_downloads_hold_no_chunk() {
+    let scale = Scale { worker_count: 200, duration: Duration::from_secs(1), rate_factor: 1 };
+    let mut plan = Plan::generate(Scenario::Stampede, 0, scale);
+    plan.nodes[0].link.bottleneck =
+        Some(Bottleneck { mbit_per_s: 500, max_wait: Duration::from_millis(20), foreign_delay: [Duration::ZERO; 2] });
+    plan.nodes[0].partition_count = 1;
+    let held_bytes = run_simulation(async {
+        let ((nodes, _), held_bytes) = (start_nodes(&plan, 201).await, Arc::<AtomicUsize>::default());
+        let uri = nodes[0].publish("cache", &CacheRef::new(&nodes[0], ChunkHost(held_bytes.clone()))).unwrap();
+        for cache in try_join_all(nodes[1..].iter().map(|node| node.connect::<CacheRef>(&uri))).await.unwrap() {
+            let held_bytes = held_bytes.clone();
+            tokio::spawn(async move {
+                let mut stream = cache.download(4096 * KIB).await.unwrap();
+                while let Ok(Some(chunk)) = stream.chunk().await {
+                    held_bytes.fetch_sub(chunk.len(), Relaxed);
+                }
+            });
+        }
+        sleep(Duration::from_secs(1)).await;
+        held_bytes.load(Relaxed)
+    });
+    assert!((1..3000 * KIB).contains(&held_bytes), "held_bytes={held_bytes}");
 }
