@@ -20,6 +20,7 @@ use crate::{
         floor_tcp::TcpClient,
         floor_udp::UdpClient,
         quinn::{QuinnClient, QuinnTicket},
+        s2n_dc::DcClient,
         tarpc::BenchClient,
         tercet::TercetClient,
         tls::TlsTarget,
@@ -107,6 +108,7 @@ impl Generator {
                 let tickets = (0..ticket_count).map(|_| QuinnTicket::bind(target, self.load.operation));
                 self.run_with::<QuinnClient>(tickets.collect::<Result<_>>()?, barrier).await
             }
+            Target::S2nDc(target) => self.run_with::<DcClient>(target.create_tickets(ticket_count)?, barrier).await,
             Target::TcpFloor(address) => self.run_with::<TcpClient>(vec![*address; ticket_count], barrier).await,
             Target::UdpFloor(address) => {
                 let tickets = try_join_all((0..ticket_count).map(|_| UdpClient::bind(*address))).await?;

@@ -1,4 +1,4 @@
-//! Benchmarks of Tercet beside tonic, tarpc, capnp-rpc, quinn and raw sockets. `docs/performance.md` describes the method.
+//! Benchmarks of Tercet beside tonic, tarpc, capnp-rpc, quinn, s2n-quic-dc and raw sockets. `docs/performance.md` describes the method.
 
 mod handoff;
 mod load;
@@ -28,7 +28,7 @@ use crate::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Measures Tercet beside tonic, tarpc, capnp-rpc, quinn and raw sockets, in interleaved runs.
+/// Measures Tercet beside tonic, tarpc, capnp-rpc, quinn, s2n-quic-dc and raw sockets, in interleaved runs.
 ///
 /// Exit status: 0 if every run succeeded, 1 if a run failed, 2 for invalid arguments.
 #[derive(Parser)]
@@ -47,7 +47,7 @@ struct Arguments {
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     runs: Option<u32>,
     /// Measure only these systems
-    #[arg(long, value_delimiter = ',', value_parser = ["tercet", "tonic", "tarpc", "capnp", "quinn", "floor"])]
+    #[arg(long, value_delimiter = ',', value_parser = ["tercet", "tonic", "tarpc", "capnp", "quinn", "s2n_dc", "floor"])]
     systems: Vec<String>,
     /// Measure only these variants; "main" selects the one whose metrics have no prefix
     #[arg(long, value_delimiter = ',')]

@@ -23,7 +23,8 @@ const PIPELINE_DEPTH: usize = 64;
 /// The default of `net.core.rmem_max` on most Linux distributions.
 const STOCK_SOCKET_BUFFER_BYTES: usize = 212_992;
 /// The systems that are compared in calls and transfers, apart from the floors.
-const COMPARED_SYSTEMS: [System; 5] = [System::Tercet, System::Tonic, System::Tarpc, System::Capnp, System::Quinn];
+const COMPARED_SYSTEMS: [System; 6] =
+    [System::Tercet, System::Tonic, System::Tarpc, System::Capnp, System::Quinn, System::S2nDc];
 const LATENCY_METRICS: &[Metric] = &[P50Ms, P99Ms];
 const THROUGHPUT_METRICS: &[Metric] = &[CpuUsPerOp, OpsPerS, P99Ms, BusyCores];
 const BULK_METRICS: &[Metric] = &[GbPerCpuS, BusyCores];
@@ -109,7 +110,9 @@ impl Scenario {
                     schedule: Schedule::RepeatedContact { window: SECOND },
                 };
                 // A dropped capnp-rpc client keeps its connection, so its earlier contact would not end.
-                for system in [System::Tercet, System::Tonic, System::Tarpc, System::Quinn, System::UdpFloor] {
+                for system in
+                    [System::Tercet, System::Tonic, System::Tarpc, System::Quinn, System::S2nDc, System::UdpFloor]
+                {
                     plan.add_trial(MAIN_VARIANT, Trial::new(system, load), &[P50Ms, P99Ms, CpuUsPerOp]);
                 }
             }

@@ -6,6 +6,7 @@ pub mod floor_tcp;
 pub mod floor_udp;
 pub mod quinn;
 mod records;
+pub mod s2n_dc;
 pub mod tarpc;
 pub mod tercet;
 pub mod tls;
@@ -43,6 +44,8 @@ pub enum System {
     Tarpc,
     Capnp,
     Quinn,
+    #[strum(to_string = "s2n_dc")]
+    S2nDc,
     #[strum(to_string = "floor")]
     UdpFloor,
     #[strum(to_string = "floor")]
@@ -173,6 +176,7 @@ pub enum Target {
     Tarpc(tls::TlsTarget),
     Capnp(tls::TlsTarget),
     Quinn(tls::TlsTarget),
+    S2nDc(s2n_dc::DcTarget),
     UdpFloor(SocketAddr),
     TcpFloor(SocketAddr),
 }
@@ -220,6 +224,7 @@ pub async fn start_host(host: &Host) -> Result<Target> {
         System::Tarpc => Target::Tarpc(tarpc::start_host(host.network, None)?),
         System::Capnp => Target::Capnp(capnp::start_host(host.network)?),
         System::Quinn => Target::Quinn(quinn::start_host(host.network)?),
+        System::S2nDc => Target::S2nDc(s2n_dc::start_host(host.network).await?),
         System::UdpFloor => Target::UdpFloor(floor_udp::start_host(host.network)?),
         System::TcpFloor => Target::TcpFloor(serve_tcp(host.network, floor_tcp::serve_connection)?),
     })

@@ -4,12 +4,12 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use anyhow::Result;
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519, SignatureAlgorithm};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
     crypto::{CryptoProvider, aws_lc_rs},
-    pki_types::PrivateKeyDer,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     server::{ServerSessionMemoryCache, WebPkiClientVerifier},
     version::TLS13,
 };
@@ -30,8 +30,9 @@ pub struct TlsTarget {
 /// What a client needs to authenticate itself and the host.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Credentials {
-    authority: Vec<u8>,
-    client_identity: Identity,
+    /// The CA's certificate, in PEM.
+    pub authority: String,
+    pub client_identity: Identity,
 }
 
 #[derive(Clone)]
@@ -41,11 +42,18 @@ pub struct Dialer {
     must_resume: bool,
 }
 
-/// A certificate and its private key, in DER.
+/// A certificate and its private key, in PEM.
 #[derive(Clone, Serialize, Deserialize)]
-struct Identity {
-    certificate: Vec<u8>,
-    key: Vec<u8>,
+pub struct Identity {
+    pub certificate: String,
+    pub key: String,
+}
+
+impl Identity {
+    fn decode_pem(&self) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
+        let certificate = CertificateDer::from_pem_slice(self.certificate.as_bytes())?;
+        Ok((vec![certificate], PrivateKeyDer::from_pem_slice(self.key.as_bytes())?))
+    }
 }
 
 /// Creates a CA, listens on a free port and runs `serve` for each authenticated connection.
@@ -67,16 +75,16 @@ where
 
 /// Creates a CA, and returns a server's configuration and the credentials of its clients.
 pub fn create_server_config(network: Network) -> Result<(ServerConfig, Credentials)> {
-    let (authority, issuer) = generate_authority()?;
-    let Identity { certificate, key } = generate_identity(&issuer)?;
-    let verifier = WebPkiClientVerifier::builder_with_provider(build_roots(&authority)?, build_provider()).build()?;
+    let (identity, credentials) = generate_credentials(&PKCS_ED25519)?;
+    let ((chain, key), roots) = (identity.decode_pem()?, build_roots(&credentials.authority)?);
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots, build_provider()).build()?;
     let mut config = ServerConfig::builder_with_provider(build_provider())
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(verifier)
-        .with_single_cert(vec![certificate.into()], PrivateKeyDer::Pkcs8(key.into()))?;
+        .with_single_cert(chain, key)?;
     config.send_tls13_tickets = network.has_tls_tickets.into();
     config.session_storage = ServerSessionMemoryCache::new(if network.has_tls_tickets { 1 << 16 } else { 1 });
-    Ok((config, Credentials { authority, client_identity: generate_identity(&issuer)? }))
+    Ok((config, credentials))
 }
 
 impl TlsTarget {
@@ -88,11 +96,11 @@ impl TlsTarget {
 
 impl Credentials {
     pub fn create_client_config(&self) -> Result<ClientConfig> {
-        let Identity { certificate, key } = self.client_identity.clone();
+        let (chain, key) = self.client_identity.decode_pem()?;
         let mut config = ClientConfig::builder_with_provider(build_provider())
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(build_roots(&self.authority)?)
-            .with_client_auth_cert(vec![certificate.into()], PrivateKeyDer::Pkcs8(key.into()))?;
+            .with_client_auth_cert(chain, key)?;
         config.resumption = Resumption::in_memory_sessions(16);
         Ok(config)
     }
@@ -113,23 +121,25 @@ impl super::Ticket for Dialer {
     }
 }
 
-fn generate_authority() -> Result<(Vec<u8>, Issuer<'static, KeyPair>)> {
-    let key = KeyPair::generate_for(&PKCS_ED25519)?;
+/// Creates a CA, and returns a server's identity and the credentials of its clients.
+pub fn generate_credentials(algorithm: &'static SignatureAlgorithm) -> Result<(Identity, Credentials)> {
+    let key = KeyPair::generate_for(algorithm)?;
     let mut parameters = CertificateParams::default();
     parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     parameters.distinguished_name.push(DnType::CommonName, "authority");
-    Ok((parameters.self_signed(&key)?.der().to_vec(), Issuer::new(parameters, key)))
+    let (authority, issuer) = (parameters.self_signed(&key)?.pem(), Issuer::new(parameters, key));
+    Ok((generate_identity(&issuer)?, Credentials { authority, client_identity: generate_identity(&issuer)? }))
 }
 
 fn generate_identity(issuer: &Issuer<KeyPair>) -> Result<Identity> {
-    let key = KeyPair::generate_for(&PKCS_ED25519)?;
+    let key = KeyPair::generate_for(issuer.key().algorithm())?;
     let certificate = CertificateParams::new([SERVER_NAME.into()])?.signed_by(&key, issuer)?;
-    Ok(Identity { certificate: certificate.der().to_vec(), key: key.serialize_der() })
+    Ok(Identity { certificate: certificate.pem(), key: key.serialize_pem() })
 }
 
-fn build_roots(authority: &[u8]) -> Result<Arc<RootCertStore>> {
+fn build_roots(authority: &str) -> Result<Arc<RootCertStore>> {
     let mut roots = RootCertStore::empty();
-    roots.add(authority.into())?;
+    roots.add(CertificateDer::from_pem_slice(authority.as_bytes())?)?;
     Ok(roots.into())
 }
 
