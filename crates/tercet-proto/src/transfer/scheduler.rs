@@ -281,7 +281,7 @@ impl TransferScheduler {
     /// Returns the lowest delay of the latest samples, if the link's rate is configured and they are recent.
     #[inline]
     pub(super) fn get_queue_delay(&self, now: Time) -> Option<Duration> {
-        self.status.queue_delay.filter(|_| now < self.status.measured_until)
+        self.status.queue_delay.filter(|_| self.status.measured_until > now)
     }
 
     pub(super) fn record_new_session(&mut self, now: Time) {
