@@ -94,10 +94,12 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [declared-files](decisions/streams/declared-files.md) | `with_length` and `FileOptions` replace what the library inferred from a file's age. A declared length is enforced at both ends, and travels in a frame of its own just before the message. |
 | [disk-and-descriptors](decisions/streams/disk-and-descriptors.md) | One `fdatasync` at a time runs beside the writes, with a window that follows the disk's measured rate. One semaphore type, of which a peer gets at most twice the free permits, shares both the descriptors and the blocking threads. |
 | [foreign-delay](decisions/streams/foreign-delay.md) | A drain measures the delay that others cause, and transfers keep their own queue above it. |
+| [link-rate](decisions/streams/link-rate.md) | Distant sessions take their distance from a nearby peer for a queue. A node with `link_mbit_per_s` corrects that guess, which lets `workloads/distant.toml` pass; without the setting the correction made other stampedes worse, so the defect remains there (K62). |
+| [next-scheduler](decisions/streams/next-scheduler.md) | The known causes were fixed inside the existing scheduler, which therefore grew. The next steps are several connections for a session, longer grants, and a replacement of the fallback regime; none of them is built. |
 | [payload-priority](decisions/streams/payload-priority.md) | A payload precedes streams in the scheduler and on its connection. |
 | [pool-fairness](decisions/streams/pool-fairness.md) | Waiting in the kernel's accept queue. Replaced by connection-slots. |
 | [reply-memory](decisions/streams/reply-memory.md) | A handler is not polled while its session's replies exceed their limit. |
-| [slower-links](decisions/streams/slower-links.md) | While transfers use connections, a node measures its link by pinging sessions that wait for a grant, and 30 workers with 1 Gbit/s then use 92 to 94% of a shard's 25 Gbit/s instead of 30 to 63%. Refunding the whole unused part of a grant raises transfers of 16 KB from 9,000 to 63,000 a second. |
+| [slower-links](decisions/streams/slower-links.md) | While transfers use connections, a node measures its link by pinging sessions that wait for a grant, and 30 workers with 1 Gbit/s then use 89 to 94% of a shard's 25 Gbit/s instead of 31 to 86%. Refunding the whole unused part of a grant raises transfers of 16 KB from 9,700 to 62,000 a second. |
 | [stampede-transfers](decisions/streams/stampede-transfers.md) | On a fast link, a short transfer costs its datagrams. It assumes the size of other links, and skips slow start. |
 | [stream-credit](decisions/streams/stream-credit.md) | Real bytes are charged, not reservations. |
 | [streamed-byte](decisions/streams/streamed-byte.md) | The floor of a byte is one cipher pass and one copy through the kernel. |
@@ -165,6 +167,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [fleet-of-version-4](measurements/fleet-of-version-4.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [fleet](measurements/fleet.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [job-roofline](measurements/job-roofline.md) | A job needs one and a half round trips and four wake-ups. |
+| [quic-peers](measurements/quic-peers.md) | quinn 0.11 and s2n-quic-dc 0.91 run all six call and transfer scenarios of `tercet-bench`. In first runs on a shared machine, Tercet was cheaper than both in `fan_in`, level with s2n-quic-dc in `bulk`, and behind it in polling latency and behind both in `pipelined`, where they do no dispatch. |
 | [shared-cores](measurements/shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
 | [time-of-the-main-job](measurements/time-of-the-main-job.md) | At the brief's rates a fleet mostly waits: the median job takes 1.7 times two round trips, and the tail belongs to machines whose cores the hypervisor withholds. In a stampede of downloads the shard's core is full, and a job waits for its turn. |
 
