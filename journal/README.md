@@ -167,6 +167,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [fleet-of-version-4](measurements/fleet-of-version-4.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [fleet](measurements/fleet.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [job-roofline](measurements/job-roofline.md) | A job needs one and a half round trips and four wake-ups. |
+| [known-causes](measurements/known-causes.md) | Stampedes no longer starve calls or drop a giver's replies, but a byte and a short stream still cost 2.3 to 2.6 times what they do on plain TCP, and a paced link now costs more CPU time and handoff latency than in 0.3.0. |
 | [quic-peers](measurements/quic-peers.md) | quinn 0.11 and s2n-quic-dc 0.91 run all six call and transfer scenarios of `tercet-bench`. In first runs on a shared machine, Tercet was cheaper than both in `fan_in`, level with s2n-quic-dc in `bulk`, and behind it in polling latency and behind both in `pipelined`, where they do no dispatch. |
 | [shared-cores](measurements/shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
 | [time-of-the-main-job](measurements/time-of-the-main-job.md) | At the brief's rates a fleet mostly waits: the median job takes 1.7 times two round trips, and the tail belongs to machines whose cores the hypervisor withholds. In a stampede of downloads the shard's core is full, and a job waits for its turn. |
