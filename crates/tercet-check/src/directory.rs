@@ -19,7 +19,8 @@ use crate::seal::{Seal, SealEntry};
 use crate::summary::{COMPACT_BLOCK_SIZE, FULL_BLOCK_SIZE, Summarizer, Summary, Supplement};
 use crate::{Error, History, Options, Report};
 
-const COMPACT_FORMAT: &str = "tercet compact history 4";
+const COMPACT_FORMAT: &str = "tercet compact history 5";
+const FORMAT_WITHOUT_LOADS: &str = "tercet compact history 4";
 const FORMAT_WITHOUT_BOUNDS: &str = "tercet compact history 3";
 const FORMAT_WITHOUT_SUPPLEMENTS: &str = "tercet compact history 2";
 
@@ -61,9 +62,9 @@ pub fn compact_directory(directory: &Path, output_file: &Path, options: &Options
         let mut encoder = GzEncoder::new(File::create(output_file)?, Compression::default());
         encoder.write_all(COMPACT_FORMAT.as_bytes())?;
         let supplements: Vec<_> = summaries.iter().map(Summary::create_supplement).collect();
-        encoder.write_all(
-            &postcard::to_vec(&(list_bounds(options), (summaries, supplements))).map_err(io::Error::other)?,
-        )?;
+        let loads: Vec<_> = summaries.iter().map(|summary| &summary.loads).collect();
+        let content = (list_bounds(options), (&summaries, supplements), loads);
+        encoder.write_all(&postcard::to_vec(&content).map_err(io::Error::other)?)?;
         encoder.finish()?.sync_all()
     })
 }
@@ -117,11 +118,15 @@ fn decode_summaries(bytes: &[u8]) -> Option<(Option<Bounds>, Vec<Summary>)> {
     if let Some(content) = bytes.strip_prefix(FORMAT_WITHOUT_SUPPLEMENTS.as_bytes()) {
         return Some((None, postcard::from_bytes(content).ok()?));
     }
-    let (bounds, content) = match bytes.strip_prefix(COMPACT_FORMAT.as_bytes()) {
+    let current = bytes.strip_prefix(COMPACT_FORMAT.as_bytes());
+    let (bounds, content) = match current.or(bytes.strip_prefix(FORMAT_WITHOUT_LOADS.as_bytes())) {
         Some(content) => postcard::take_from_bytes(content).map(|(bounds, rest)| (Some(bounds), rest)).ok()?,
         None => (None, bytes.strip_prefix(FORMAT_WITHOUT_BOUNDS.as_bytes())?),
     };
-    let (mut summaries, supplements): (Vec<Summary>, Vec<Supplement>) = postcard::from_bytes(content).ok()?;
+    let ((mut summaries, supplements), rest): ((Vec<Summary>, Vec<Supplement>), _) =
+        postcard::take_from_bytes(content).ok()?;
+    let loads: Vec<_> = if current.is_some() { postcard::from_bytes(rest).ok()? } else { Vec::new() };
+    summaries.iter_mut().zip(loads).for_each(|(summary, loads)| summary.loads = loads);
     summaries.iter_mut().zip(supplements).for_each(|(summary, supplement)| summary.apply_supplement(supplement));
     Some((bounds, summaries))
 }

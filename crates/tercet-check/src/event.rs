@@ -41,7 +41,7 @@ pub type Digest = u32;
 pub struct NodeName {
     /// Stands for the node's key, so a restart keeps it.
     pub identity: u32,
-    /// Differs for each process start with that key.
+    /// Differs for each process start with that key. For a host of persistent objects, it is higher for a later start.
     pub incarnation: u32,
 }
 
@@ -141,6 +141,9 @@ pub enum Event {
     /// This node has refused `call_count` calls so far. A host that can be overloaded records
     /// this regularly, since a caller that times out first never learns of a refusal.
     Refuse { call_count: u64 },
+    /// This node began to host an instance of the persistent `object`, which is new or loaded. It replaces `Create`. After a
+    /// `Drop`, and in a later start of the node, the object may be loaded again, and its references remain valid.
+    Load { object: ObjectId },
 }
 
 /// An event and its time.

@@ -92,6 +92,8 @@ pub enum ViolationKind {
     StalledGift,
     /// A call was dropped as expired before its deadline.
     EarlyExpiry,
+    /// A persistent object was loaded while another instance of it existed in that process, or ran calls in an earlier one.
+    ConcurrentInstances,
 }
 
 macro_rules! define_counts {

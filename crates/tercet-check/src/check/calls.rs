@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use super::index::JoinedReference;
 use super::lineage::Lineage;
+use super::restarts::Host;
 use crate::Report;
 use crate::report::add_violation;
-use crate::summary::{BlockHash, HeldReference, ListedCall, Summary};
+use crate::summary::{BlockHash, HeldReference, ListedCall};
 
 /// What a caller knows about one of its calls.
 #[derive(Clone, Copy)]
@@ -27,14 +28,14 @@ struct ExpectedBlock {
 
 struct CallChecker<'a> {
     reference: &'a JoinedReference<'a>,
-    host: Option<&'a Summary>,
+    host: Option<&'a Host<'a>>,
     report: &'a mut Report,
 }
 
 pub(super) fn check_calls(
     reference: &JoinedReference<'_>,
     lineage: &Lineage,
-    host: Option<&Summary>,
+    host: Option<&Host<'_>>,
     report: &mut Report,
 ) {
     let mut checker = CallChecker { reference, host, report };
@@ -60,7 +61,7 @@ impl CallChecker<'_> {
                 }
             }
             let has_unsent_run = run_positions.peek().is_some_and(|position| block.contains(position));
-            expected.are_requests_comparable &= !has_unsent_run;
+            expected.are_requests_comparable &= !has_unsent_run && execution.is_none_or(|run| !run.has_invalid_blocks);
             if has_run && let Some(actual) = host_hashes.next() {
                 self.compare_hashes(positions, &expected, actual);
             }
@@ -104,7 +105,7 @@ impl CallChecker<'_> {
             CallStatus::NotExecuted => (false, false),
         };
         // An object that no history creates may never have existed, unless it returned a result.
-        let may_have_lost_run = self.host.map_or(has_result, |host| host.truncated);
+        let may_have_lost_run = self.host.map_or(has_result, Host::is_truncated);
         expected.are_requests_comparable &= !has_result;
         if may_have_lost_run || may_have_lost_end {
             self.report.counts.inconclusive_calls += 1;

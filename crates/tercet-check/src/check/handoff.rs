@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::index::JoinedReference;
+use super::restarts::Host;
 use crate::report::add_violation;
 use crate::summary::{Origin, Summary};
 use crate::{Options, Report};
@@ -20,7 +21,7 @@ pub(super) fn check_failure(reference: &JoinedReference<'_>, host_lag_us: u64, r
 /// Checks that a confirmed gift needed only its holder and its host.
 pub(super) fn check_progress(
     reference: &JoinedReference<'_>,
-    host: Option<&Summary>,
+    host: Option<&Host<'_>>,
     options: &Options,
     report: &mut Report,
 ) {
@@ -34,6 +35,7 @@ pub(super) fn check_progress(
     let Some(since_us) = held.stalled_since_us.into_iter().chain(detached_since_us).min() else { return };
     let wait = since_us..since_us.saturating_add(bound.saturating_add(options.slack).as_micros() as u64);
     if reference.execution.is_none_or(|execution| execution.first_run_us > wait.end)
+        && let Some(host) = host.find_summary_at(wait.start)
         && [reference.holder, host].into_iter().all(|node| was_in_service(node, &wait, options))
     {
         add_violation!(report, StalledGift, "no call through the confirmed gift {gift} started within {bound:?}");

@@ -5,8 +5,9 @@ use std::hash::Hash;
 
 use rustc_hash::FxHashMap;
 
+use super::restarts::{Host, PersistentObjects};
 use crate::report::add_violation;
-use crate::summary::{Execution, GivenGift, HeldReference, HostedObject, Summary};
+use crate::summary::{Execution, GivenGift, HeldReference, Summary};
 use crate::{CallId, GiftId, ObjectId, ReferenceId, Report};
 
 /// A reference as its holder and its host saw it.
@@ -31,19 +32,24 @@ impl JoinedReference<'_> {
     }
 }
 
-#[derive(Default)]
 pub(super) struct Index<'a> {
     pub references: Vec<JoinedReference<'a>>,
     /// Indexes into `references`.
     pub reference_indexes: FxHashMap<ReferenceId, usize>,
     pub gifts: FxHashMap<GiftId, &'a GivenGift>,
-    /// Each object with its host.
-    pub objects: FxHashMap<ObjectId, (&'a Summary, &'a HostedObject)>,
+    creators: FxHashMap<ObjectId, Host<'a>>,
+    persistent: &'a PersistentObjects<'a>,
 }
 
 impl<'a> Index<'a> {
-    pub fn build(summaries: &'a [Summary], report: &mut Report) -> Self {
-        let mut index = Self::default();
+    pub fn build(summaries: &'a [Summary], persistent: &'a PersistentObjects<'a>, report: &mut Report) -> Self {
+        let mut index = Self {
+            references: Vec::new(),
+            reference_indexes: FxHashMap::default(),
+            gifts: FxHashMap::default(),
+            creators: FxHashMap::default(),
+            persistent,
+        };
         for summary in summaries {
             for held in &summary.references {
                 insert_unique(&mut index.reference_indexes, held.id, index.references.len(), report);
@@ -53,18 +59,24 @@ impl<'a> Index<'a> {
                 insert_unique(&mut index.gifts, gift.id, gift, report);
             }
             for object in &summary.objects {
-                insert_unique(&mut index.objects, object.id, (summary, object), report);
+                insert_unique(&mut index.creators, object.id, Host::from_creator(summary, object.lifetime_us), report);
+                if persistent.hosts.contains_key(&object.id) {
+                    add_violation!(report, MalformedHistory, "{} was both created and loaded", object.id);
+                }
             }
         }
-        for execution in summaries.iter().flat_map(|summary| &summary.executions) {
+        let list_unjoined = |summary: &'a Summary| {
+            summary.executions.iter().filter(|execution| summary.find_load_time_us(execution.object).is_none())
+        };
+        for execution in summaries.iter().flat_map(list_unjoined).chain(persistent.executions.values()) {
             index.attach_execution(execution, report);
         }
         index
     }
 
-    /// Returns the summary of the node that created `object`.
-    pub fn get_host(&self, object: Option<ObjectId>) -> Option<&'a Summary> {
-        self.objects.get(&object?).map(|&(host, _)| host)
+    pub fn get_host(&self, object: Option<ObjectId>) -> Option<&Host<'a>> {
+        let object = object?;
+        self.creators.get(&object).or_else(|| self.persistent.hosts.get(&object))
     }
 
     fn attach_execution(&mut self, execution: &'a Execution, report: &mut Report) {

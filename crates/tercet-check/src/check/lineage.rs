@@ -2,6 +2,7 @@
 
 use super::index::{Index, JoinedReference};
 use super::missing::MissingCalls;
+use super::restarts::{Gap, Host};
 use crate::report::add_violation;
 use crate::summary::{ExecutedCall, GivenGift, Grant, Origin, UnansweredCall};
 use crate::{CallId, GiftId, ObjectId, Report};
@@ -94,13 +95,14 @@ fn derive_lineage(
     if let (Origin::Pipelined(_, call), Some(callee)) = (origin, callee) {
         let callee_host = index.get_host(callee.object);
         if !is_given {
-            let is_conclusive = callee_host.is_some_and(|host| !host.truncated);
+            let is_conclusive = callee_host.is_some_and(|host| !host.is_truncated());
             lineage.defect = callee.defect.or(is_conclusive.then_some(Defect::NoResult(call)));
-        } else if callee_host.zip(index.get_host(lineage.object)).is_some_and(|(left, right)| left.node == right.node) {
+        } else if callee_host.zip(index.get_host(lineage.object)).is_some_and(|(left, right)| left.is_same_node(right))
+        {
             lineage.inherit_limits(&callee);
         }
     }
-    lineage.apply_own_calls(reference);
+    lineage.apply_own_calls(reference, index.get_host(lineage.object));
     lineage
 }
 
@@ -117,7 +119,8 @@ impl Lineage {
             self.last_expiring_predecessor = self.last_expiring_predecessor.max(Some(last_expiring));
         }
         let (giver, recipient) = (parent.holder.node.identity, gift.recipient_identity);
-        let is_for_host = index.get_host(self.object).is_none_or(|host| host.node.identity == recipient);
+        let is_for_host =
+            index.get_host(self.object).is_none_or(|host| host.get_first_summary().node.identity == recipient);
         if !self.grant.onward_gifts && giver != recipient && !is_for_host {
             self.defect.get_or_insert(Defect::ForbiddenGift(gift.id));
         }
@@ -143,14 +146,27 @@ impl Lineage {
         }
     }
 
-    fn apply_own_calls(&mut self, reference: &JoinedReference<'_>) {
+    fn apply_own_calls(&mut self, reference: &JoinedReference<'_>, host: Option<&Host<'_>>) {
         // Lost events could hold the refusal, or the grant that explains it.
         let is_conclusive = !reference.holder.truncated && self.object.is_some();
         let calls = reference.held.unanswered_calls.iter();
         let missing_calls = calls.filter(|call| is_conclusive && !reference.has_run(call.position));
+        let missing_calls = missing_calls.filter_map(|&call| {
+            let earlier = reference.execution.and_then(|execution| execution.find_call_up_to(call.position));
+            let later = reference.execution.and_then(|execution| execution.find_call_from(call.position));
+            let [earlier, later] = [earlier.or(self.last_predecessor), later].map(|run| run.map(|run| run.epoch));
+            match host.and_then(|host| host.explain_gap(earlier, later)) {
+                None => Some(call),
+                Some(Gap::Truncated) => None,
+                Some(Gap::Restart { loaded_us }) => {
+                    let expiry_us = call.expiry_us.min(loaded_us);
+                    Some(UnansweredCall { expiry_us, precedes_early_result: false, ..call })
+                }
+            }
+        });
         // A call outside the grant is refused at once, even if its caller never learns that.
         self.missing_calls =
-            MissingCalls::new(missing_calls.map(|&call| match self.grant.methods & (1 << call.method) {
+            MissingCalls::new(missing_calls.map(|call| match self.grant.methods & (1 << call.method) {
                 0 => UnansweredCall { expiry_us: 0, precedes_early_result: false, ..call },
                 _ => call,
             }));

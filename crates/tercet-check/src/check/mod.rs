@@ -5,6 +5,7 @@ mod handoff;
 mod index;
 mod lineage;
 mod missing;
+mod restarts;
 mod skips;
 
 use std::time::Duration;
@@ -16,6 +17,7 @@ use crate::summary::{Execution, Origin, Summary};
 use crate::{GiftId, NodeName, Options, Report};
 use index::{Index, JoinedReference};
 use lineage::{Defect, Lineage};
+use restarts::PersistentObjects;
 use skips::SkipChecker;
 
 /// Monotonic clocks are assumed to differ in rate by less than one part in this many.
@@ -25,17 +27,19 @@ const CLOCK_RATE_TOLERANCE: u64 = 100;
 pub(crate) fn check_summaries(summaries: &[Summary], options: &Options) -> Report {
     let mut report = Report::default();
     summaries.iter().for_each(|summary| report.add_report(&summary.report));
-    let index = Index::build(summaries, &mut report);
+    let persistent = PersistentObjects::join(summaries, options, &mut report);
+    let index = Index::build(summaries, &persistent, &mut report);
     let lineages = lineage::trace_lineages(&index, &mut report);
     let mut skips = SkipChecker::default();
     for (reference, lineage) in index.references.iter().zip(&lineages) {
         check_validity(reference, lineage, &mut report);
-        let run = index.get_host(lineage.object).zip(reference.execution);
-        let host_lag_us =
-            run.map_or(0, |(host, execution)| options.compute_clock_lag_us(host.node, execution.last_run_us));
+        let host = index.get_host(lineage.object);
+        let host_lag_us = host.zip(reference.execution).map_or(0, |(host, execution)| {
+            options.compute_clock_lag_us(host.get_first_summary().node, execution.last_run_us)
+        });
         if options.shared_clock {
             handoff::check_failure(reference, host_lag_us, &mut report);
-            handoff::check_progress(reference, index.get_host(lineage.object), options, &mut report);
+            handoff::check_progress(reference, host, options, &mut report);
         }
         if options.fault_free {
             check_retention(reference, lineage, &index, options, &mut report);
@@ -47,10 +51,14 @@ pub(crate) fn check_summaries(summaries: &[Summary], options: &Options) -> Repor
                 continue;
             }
             check_gift_order(execution, lineage, options, &mut report);
-            check_termination(execution, lineage, host_lag_us, options, &mut report);
+            check_revocation(execution, lineage, options, &mut report);
+            // The clocks of two starts may be unrelated.
+            if options.shared_clock || host.is_none_or(|host| !host.has_restarted()) {
+                check_lifetime(execution, lineage, host_lag_us, options, &mut report);
+            }
         }
-        calls::check_calls(reference, lineage, index.get_host(lineage.object), &mut report);
-        skips.check_reference(reference, lineage, index.get_host(lineage.object), options, &mut report);
+        calls::check_calls(reference, lineage, host, &mut report);
+        skips.check_reference(reference, lineage, host, options, &mut report);
     }
     skips.finish(&mut report);
     check_certificates(summaries, &index, &mut report);
@@ -83,14 +91,8 @@ fn check_gift_order(execution: &Execution, lineage: &Lineage, options: &Options,
     }
 }
 
-/// Checks that no call started after a revocation, or after the lifetime of a grant.
-fn check_termination(
-    execution: &Execution,
-    lineage: &Lineage,
-    host_lag_us: u64,
-    options: &Options,
-    report: &mut Report,
-) {
+/// Checks that no call started after a revocation.
+fn check_revocation(execution: &Execution, lineage: &Lineage, options: &Options, report: &mut Report) {
     let Some(last) = execution.find_call_up_to(u32::MAX) else { return };
     if let Some((revoked_us, gift)) = lineage.revocation {
         let follows_marker = lineage.revocation_epoch.is_some_and(|epoch| epoch < last.epoch);
@@ -98,7 +100,11 @@ fn check_termination(
             add_violation!(report, RunAfterRevoke, "call {} started after the revocation of {gift}", last.id);
         }
     }
-    if let Some(expiry_us) = lineage.expiry_us
+}
+
+/// Checks that no call started after the lifetime of a grant.
+fn check_lifetime(execution: &Execution, lineage: &Lineage, host_lag_us: u64, options: &Options, report: &mut Report) {
+    if let Some((expiry_us, last)) = lineage.expiry_us.zip(execution.find_call_up_to(u32::MAX))
         && options
             .exceeds_bound(execution.last_run_us.saturating_sub(expiry_us.saturating_add(host_lag_us)), Duration::ZERO)
     {
@@ -125,8 +131,8 @@ fn check_retention(
     if may_end_early || !(is_acquired || held.working_since_us.is_some()) {
         return;
     }
-    let Some((_, object)) = lineage.object.and_then(|object| index.objects.get(&object)) else { return };
-    let Some((created_us, dropped_us)) = object.lifetime_us else { return };
+    let lifetime_us = index.get_host(lineage.object).and_then(|host| host.lifetime_us);
+    let Some((object, (created_us, dropped_us))) = lineage.object.zip(lifetime_us) else { return };
     let is_dropped_early = if options.shared_clock {
         dropped_us < held.held_until_us
     } else {
@@ -136,7 +142,7 @@ fn check_retention(
     };
     if is_dropped_early {
         let holder = reference.holder.node;
-        add_violation!(report, DropWhileHeld, "{} was dropped while {holder} held {}", object.id, held.id);
+        add_violation!(report, DropWhileHeld, "{object} was dropped while {holder} held {}", held.id);
     }
 }
 

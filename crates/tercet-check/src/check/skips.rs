@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::index::JoinedReference;
 use super::lineage::Lineage;
+use super::restarts::Host;
 use crate::report::add_violation;
 use crate::summary::{RefusalPeriod, Summary};
 use crate::{CallId, NodeName, Options, Report};
@@ -29,15 +30,19 @@ impl<'a> SkipChecker<'a> {
         &mut self,
         reference: &JoinedReference<'_>,
         lineage: &Lineage,
-        host: Option<&'a Summary>,
+        host: Option<&Host<'a>>,
         options: &Options,
         report: &mut Report,
     ) {
-        let mut refused_calls = host.filter(|_| options.shared_clock).map(|host| {
-            let create = || RefusedCalls { periods: &host.refusals, reported: Vec::new(), skipped: Vec::new() };
-            self.hosts.entry(host.node).or_insert_with(create)
-        });
-        refused_calls.iter_mut().for_each(|calls| calls.reported.extend_from_slice(&reference.held.overloaded_calls));
+        let find_process = |time_us| host.filter(|_| options.shared_clock)?.find_summary_at(time_us);
+        for interval in &reference.held.overloaded_calls {
+            // Either process may have refused a call that spans a restart.
+            if let Some((first, last)) = find_process(interval.start).zip(find_process(interval.end))
+                && first.node == last.node
+            {
+                self.get_refused_calls(first).reported.push(interval.clone());
+            }
+        }
         let Some(execution) = reference.execution else { return };
         for call in lineage.missing_calls.iter_calls() {
             let runs = &execution.runs_after_gaps;
@@ -57,10 +62,15 @@ impl<'a> SkipChecker<'a> {
             } else if call.precedes_early_result && call.details.first_dependent.is_none() {
                 // A refusal would have reached the caller before that result.
                 add_violation!(report, ReferenceOrder, "call {later} ran, although {skipped} had not");
-            } else if let Some(calls) = refused_calls.as_mut().filter(|_| later_run_us < call.expiry_us) {
-                calls.skipped.push((call.details.send_us..later_run_us, skipped));
+            } else if let Some(process) = find_process(later_run_us).filter(|_| later_run_us < call.expiry_us) {
+                self.get_refused_calls(process).skipped.push((call.details.send_us..later_run_us, skipped));
             }
         }
+    }
+
+    fn get_refused_calls(&mut self, host: &'a Summary) -> &mut RefusedCalls<'a> {
+        let create = || RefusedCalls { periods: &host.refusals, reported: Vec::new(), skipped: Vec::new() };
+        self.hosts.entry(host.node).or_insert_with(create)
     }
 
     /// Checks that each early skip has a refusal of its own, beside those that callers have reported.

@@ -33,6 +33,7 @@ fn write_lines(history: &History, mut output: impl Write) -> io::Result<()> {
 fn convert_event(event: Event) -> JsonEvent {
     match event {
         Event::Create { object } => JsonEvent::Create { object: object.to_string() },
+        Event::Load { object } => JsonEvent::Load { object: object.to_string() },
         Event::Drop { object } => JsonEvent::Drop { object: object.to_string() },
         Event::Acquire { reference, object } => {
             JsonEvent::Acquire { reference: reference.to_string(), object: object.to_string() }

@@ -92,6 +92,7 @@ impl<'a> Importer<'a> {
     fn convert_event(&mut self, event: &JsonEvent) -> Option<Event> {
         Some(match event {
             JsonEvent::Create { object } => Event::Create { object: self.get_object(object) },
+            JsonEvent::Load { object } => Event::Load { object: self.get_object(object) },
             JsonEvent::Drop { object } => Event::Drop { object: self.get_object(object) },
             JsonEvent::Acquire { reference, object } => {
                 Event::Acquire { reference: self.get_reference(reference), object: self.get_object(object) }

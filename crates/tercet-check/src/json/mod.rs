@@ -24,6 +24,9 @@ enum JsonEvent {
     Create {
         object: String,
     },
+    Load {
+        object: String,
+    },
     Drop {
         object: String,
     },

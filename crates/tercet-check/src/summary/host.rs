@@ -21,6 +21,13 @@ pub(crate) struct HostedObject {
     pub lifetime_us: Option<(u64, u64)>,
 }
 
+/// The time at which a process first loaded a persistent object.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct FirstLoad {
+    pub object: ObjectId,
+    pub time_us: u64,
+}
+
 /// The number of calls that a host refused between two times.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct RefusalPeriod {
@@ -45,6 +52,9 @@ pub(crate) struct Execution {
     pub omitted_replies: Vec<u32>,
     /// The position and the time of each call whose predecessor did not run.
     pub runs_after_gaps: Vec<(u32, u64)>,
+    /// Two processes ran calls out of order or twice, so `blocks` cannot be compared.
+    #[serde(skip)]
+    pub has_invalid_blocks: bool,
 }
 
 /// Calls with consecutive positions that ran in one epoch.
@@ -62,6 +72,67 @@ pub(crate) struct ExecutedCall {
 }
 
 impl Execution {
+    pub fn new(reference: ReferenceId, object: ObjectId, first_run_us: u64) -> Self {
+        Self {
+            reference,
+            object,
+            first_run_us,
+            last_run_us: first_run_us,
+            segments: Vec::new(),
+            blocks: Vec::new(),
+            omitted_replies: Vec::new(),
+            runs_after_gaps: Vec::new(),
+            has_invalid_blocks: false,
+        }
+    }
+
+    /// Appends the calls that ran in a `later` process, whose epochs start at `epoch_offset`.
+    pub fn append_execution(&mut self, later: &Self, epoch_offset: u32, block_size: u32, report: &mut Report) {
+        let shift_epoch = |segment: &Segment| Segment {
+            positions: segment.positions.clone(),
+            epoch: segment.epoch.saturating_add(epoch_offset),
+        };
+        let (mut segments, mut blocks): (Vec<_>, _) =
+            (later.segments.iter().map(shift_epoch).collect(), &*later.blocks);
+        if let Some((last, first)) = self.find_call_up_to(u32::MAX).zip(later.find_call_from(0)) {
+            if first.id <= last.id {
+                self.has_invalid_blocks = true;
+                segments = self.remove_duplicates(segments, last.id, report);
+            } else if last.id.position / block_size == first.id.position / block_size
+                && let (Some(block), Some(&hash)) = (self.blocks.last_mut(), blocks.split_off_first())
+            {
+                block.add_hash(hash);
+            }
+        }
+        self.last_run_us = later.last_run_us;
+        self.segments.extend(segments);
+        self.blocks.extend(blocks);
+        self.omitted_replies.extend(&later.omitted_replies);
+        self.runs_after_gaps.extend(&later.runs_after_gaps);
+        if self.has_invalid_blocks {
+            self.segments.sort_unstable_by_key(|segment| *segment.positions.start());
+            self.runs_after_gaps.sort_unstable();
+        }
+    }
+
+    /// Reports each call of `segments` that does not follow `last`, and returns those that had not run before.
+    fn remove_duplicates(&self, segments: Vec<Segment>, last: CallId, report: &mut Report) -> Vec<Segment> {
+        let mut kept = Vec::new();
+        for Segment { positions, epoch } in segments {
+            for call in positions.map(|position| CallId { position, ..last }) {
+                if self.contains_position(call.position) {
+                    add_violation!(report, DuplicateRun, "call {call} ran again after a restart");
+                    continue;
+                }
+                if call < last {
+                    add_violation!(report, ReferenceOrder, "call {last} ran before {call}, which followed a restart");
+                }
+                kept.push(Segment { positions: call.position..=call.position, epoch });
+            }
+        }
+        kept
+    }
+
     /// Iterates over the positions that ran, in ascending order.
     pub fn iter_positions(&self) -> impl Iterator<Item = u32> {
         self.segments.iter().flat_map(|segment| segment.positions.clone())
@@ -150,7 +221,16 @@ struct Run {
 struct ObjectState {
     hosted: HostedObject,
     created_us: u64,
-    is_dropped: bool,
+    /// The number of instances that have not been dropped.
+    instance_count: u32,
+    is_persistent: bool,
+}
+
+impl ObjectState {
+    fn new(id: ObjectId, created_us: u64, is_persistent: bool) -> Self {
+        let instance_count = u32::from(!is_persistent);
+        Self { hosted: HostedObject { id, lifetime_us: None }, created_us, instance_count, is_persistent }
+    }
 }
 
 #[derive(Default)]
@@ -175,15 +255,23 @@ impl HostSummarizer {
                 self.add_run(call.reference, object, run);
             }
             Event::Create { object } => {
-                let hosted = HostedObject { id: object, lifetime_us: None };
-                let state = ObjectState { hosted, created_us: time_us, is_dropped: false };
+                let state = ObjectState::new(object, time_us, false);
                 if self.objects.insert(object, state).is_some() {
                     add_violation!(report, MalformedHistory, "{object} was created twice");
                 }
             }
+            Event::Load { object } => {
+                let state = self.objects.entry(object).or_insert(ObjectState::new(object, time_us, true));
+                state.instance_count += 1;
+                if !state.is_persistent {
+                    add_violation!(report, MalformedHistory, "{object} was both created and loaded");
+                } else if state.instance_count > 1 {
+                    add_violation!(report, ConcurrentInstances, "{object} was loaded before its last instance's drop");
+                }
+            }
             Event::Drop { object } => match self.objects.get_mut(&object) {
-                Some(state) if !state.is_dropped => {
-                    state.is_dropped = true;
+                Some(state) if state.instance_count > 0 => {
+                    state.instance_count -= 1;
                     state.hosted.lifetime_us = (!self.has_exited).then_some((state.created_us, time_us));
                 }
                 _ => add_violation!(report, MalformedHistory, "{object} was dropped but did not exist"),
@@ -203,7 +291,7 @@ impl HostSummarizer {
     }
 
     fn check_object(&self, call: CallId, object: ObjectId, report: &mut Report) {
-        match self.objects.get(&object).map(|state| state.is_dropped) {
+        match self.objects.get(&object).map(|state| state.instance_count == 0) {
             None => add_violation!(report, WrongObject, "call {call} ran on {object}, which this node did not create"),
             Some(true) => add_violation!(report, RunAfterDrop, "call {call} ran on {object} after its drop"),
             Some(false) => {}
@@ -212,18 +300,8 @@ impl HostSummarizer {
 
     fn add_run(&mut self, reference: ReferenceId, object: ObjectId, run: Run) {
         let time_us = run.time_us;
-        let create_execution = || Execution {
-            reference,
-            object,
-            first_run_us: time_us,
-            last_run_us: time_us,
-            segments: Vec::new(),
-            blocks: Vec::new(),
-            omitted_replies: Vec::new(),
-            runs_after_gaps: Vec::new(),
-        };
-        let (execution, runs) =
-            self.executions.entry((object, reference)).or_insert_with(|| (create_execution(), Vec::new()));
+        let create_entry = || (Execution::new(reference, object, time_us), Vec::new());
+        let (execution, runs) = self.executions.entry((object, reference)).or_insert_with(create_entry);
         execution.last_run_us = time_us;
         runs.push(run);
         self.run_count += 1;
@@ -236,8 +314,14 @@ impl HostSummarizer {
         if let Some(start_us) = lost_since_us.or(self.counted_until_us.filter(|_| !self.has_exited)) {
             summary.refusals.push(RefusalPeriod { start_us, end_us: u64::MAX, call_count: u64::MAX });
         }
-        summary.objects = self.objects.into_values().map(|state| state.hosted).collect();
-        summary.objects.sort_unstable_by_key(|object| object.id);
+        let mut objects: Vec<_> = self.objects.into_values().collect();
+        objects.sort_unstable_by_key(|state| state.hosted.id);
+        for ObjectState { hosted, created_us, is_persistent, .. } in objects {
+            match is_persistent {
+                true => summary.loads.push(FirstLoad { object: hosted.id, time_us: created_us }),
+                false => summary.objects.push(hosted),
+            }
+        }
 
         let mut executions: Vec<_> = self.executions.into_values().collect();
         executions.sort_unstable_by_key(|(execution, _)| (execution.object, execution.reference));

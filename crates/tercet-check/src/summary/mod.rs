@@ -11,9 +11,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use holder::{CallDetails, GivenGift, Grant, HeldReference, ListedCall, Origin, UnansweredCall};
-pub(crate) use host::{ExecutedCall, Execution, HostedObject, RefusalPeriod};
+pub(crate) use host::{ExecutedCall, Execution, FirstLoad, HostedObject, RefusalPeriod};
 
-use crate::{Digest, Event, GiftId, NodeName, Options, Record, Report};
+use crate::{Digest, Event, GiftId, NodeName, ObjectId, Options, Record, Report};
 use holder::HolderSummarizer;
 use host::HostSummarizer;
 
@@ -38,10 +38,14 @@ pub(crate) struct Summary {
     pub gifts: Vec<GivenGift>,
     pub accepted_presentations: Vec<GiftId>,
     pub objects: Vec<HostedObject>,
+    /// Sorted by object.
     pub executions: Vec<Execution>,
     /// In order of time. Stored in [`Supplement`].
     #[serde(skip)]
     pub refusals: Vec<RefusalPeriod>,
+    /// The persistent objects, which `objects` omits, sorted. Stored after the supplements.
+    #[serde(skip)]
+    pub loads: Vec<FirstLoad>,
 }
 
 /// The fields of a summary that compact format 2 lacks. They follow the summaries, so one decoder reads both formats.
@@ -55,6 +59,15 @@ pub(crate) struct Supplement {
 }
 
 impl Summary {
+    pub fn find_load_time_us(&self, object: ObjectId) -> Option<u64> {
+        self.loads.binary_search_by_key(&object, |load| load.object).ok().map(|index| self.loads[index].time_us)
+    }
+
+    pub fn list_executions(&self, object: ObjectId) -> &[Execution] {
+        let rest = &self.executions[self.executions.partition_point(|execution| execution.object < object)..];
+        &rest[..rest.partition_point(|execution| execution.object == object)]
+    }
+
     pub fn create_supplement(&self) -> Supplement {
         let calls = self.references.iter().flat_map(|held| &held.unanswered_calls);
         let overloaded_calls = self.references.iter().map(|held| held.overloaded_calls.clone()).collect();
@@ -86,6 +99,11 @@ pub(crate) struct BlockHash {
 }
 
 impl BlockHash {
+    pub fn add_hash(&mut self, other: Self) {
+        self.requests = self.requests.wrapping_add(other.requests);
+        self.replies = self.replies.wrapping_add(other.replies);
+    }
+
     pub fn add_call(&mut self, position: u32, digest: Digest, reply_digest: Option<Digest>) {
         let hash_digest = |digest: Digest| mix_bits(digest ^ mix_bits(!position));
         self.requests = self.requests.wrapping_add(hash_digest(digest));

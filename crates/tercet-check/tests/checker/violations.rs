@@ -1,5 +1,7 @@
 //! Plants one violation of each guarantee, beside the most similar correct history.
 
+mod restarts;
+
 use std::time::Duration;
 
 use tercet_check::ViolationKind::{self, *};
@@ -514,13 +516,13 @@ fn gift_order_is_checked_along_a_chain_of_100_000_gifts() {
     assert_eq!(get_kinds(&scenario.run_call(RECIPIENT, 0).get_report()), [GiftOrder, RunWithoutSend].into());
 }
 
-/// Releases 0.1.0 and 0.2.0 compacted this scenario: a gift runs behind a call whose outcome was unknown.
+/// Earlier releases compacted this scenario: a gift runs behind a call whose outcome was unknown.
 #[test]
 fn compact_file_of_the_previous_format_is_still_checked() {
     let given = Scenario::new().send_call(GIVER).complete_handoff(GIVER, RECIPIENT).complete_call(RECIPIENT);
     let scenario =
         (0..4).fold(given.end_call(GIVER, 0, Outcome::Unknown), |scenario, node| scenario.add_event(node, Event::Exit));
-    for version in [2, 3] {
+    for version in [2, 3, 4] {
         let path = format!("{}/tests/checker/format-{version}.compact", env!("CARGO_MANIFEST_DIR"));
         let merge = |options| tercet_check::check_compacted(&[path.clone().into()], &options);
         let report = merge(Options::default()).unwrap();
