@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Mutex};
 
-pub use crate::cluster::simulate_plan;
+pub use crate::cluster::{Testbed, simulate_plan};
 pub use crate::processes::{run_process, supervise_processes};
 use crate::simulation::Simulation;
 pub use crate::workload::{Bottleneck, Plan, Recording, Scale, Scenario};

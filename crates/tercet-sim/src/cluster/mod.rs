@@ -16,6 +16,7 @@ mod shutdown;
 #[cfg(test)]
 mod silent_peers;
 mod tcp;
+mod testbed;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
@@ -31,6 +32,7 @@ use tokio::time::{Instant, sleep_until};
 
 use self::network::Network;
 use self::process::Process;
+pub use self::testbed::Testbed;
 use crate::workload::{Action, Environment, Plan, Recording, run_node};
 
 /// Runs `plan` in a simulated cluster.

@@ -1,6 +1,7 @@
 //! The machines of a simulated cluster, and their ports.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use super::mailbox::Mailbox;
 use super::queue::Queue;
 use super::tcp::TcpSocket;
 use crate::random::Random;
-use crate::workload::{Firewall, LinkSettings, Observation, Plan, find_node, to_address};
+use crate::workload::{Bottleneck, Firewall, LinkSettings, Observation, Plan, find_node, to_address};
 
 /// About the capacity of a receive buffer of 4 MiB.
 const MAX_QUEUED_DATAGRAMS: usize = 2048;
@@ -34,6 +35,8 @@ struct Machine {
     queues: Option<[Queue; 2]>,
     /// The machine whose `queues` its packets pass.
     gateway: usize,
+    /// The index in `uplinks` of the link that its packets to and from other racks pass too.
+    rack: Option<usize>,
     isolated_until: Instant,
     /// Until then only the packets toward the machine are lost.
     unreachable_until: Instant,
@@ -43,6 +46,8 @@ struct Machine {
 
 pub struct Network {
     machines: Vec<Machine>,
+    /// From each rack and toward it.
+    pub uplinks: Vec<[Queue; 2]>,
     pub random: Random,
 }
 
@@ -50,6 +55,7 @@ impl Network {
     pub fn new(plan: &Plan) -> Self {
         let create_machine = |gateway, link: LinkSettings| Machine {
             gateway,
+            rack: None,
             link,
             queues: link.bottleneck.map(|bottleneck| [bottleneck; 2].map(Queue::new)),
             isolated_until: Instant::now(),
@@ -59,6 +65,7 @@ impl Network {
         };
         Self {
             machines: plan.nodes.iter().enumerate().map(|(index, node)| create_machine(index, node.link)).collect(),
+            uplinks: Vec::new(),
             random: Random::new(!plan.seed),
         }
     }
@@ -86,6 +93,11 @@ impl Network {
         self.machines[node].unreachable_until = Instant::now() + duration;
     }
 
+    pub fn add_rack(&mut self, nodes: Range<usize>, uplink: Bottleneck) {
+        self.machines[nodes].iter_mut().for_each(|machine| machine.rack = Some(self.uplinks.len()));
+        self.uplinks.push([uplink; 2].map(Queue::new));
+    }
+
     /// Puts `node` behind the link of `gateway`.
     #[cfg(test)]
     pub fn share_link(&mut self, node: usize, gateway: usize) {
@@ -111,15 +123,20 @@ impl Network {
 
     pub fn has_bottleneck(&self, nodes: [usize; 2]) -> bool {
         nodes.iter().any(|&node| self.machines[self.machines[node].gateway].queues.is_some())
+            || self.machines[nodes[0]].rack != self.machines[nodes[1]].rack
     }
 
     /// Returns the arrival time of an IP packet from the first of `nodes` to the second, or `None` if a queue drops it.
     pub fn transmit_packet(&mut self, nodes: [usize; 2], byte_count: usize) -> Option<Instant> {
         let mut arrival_time = self.compute_arrival_time(nodes);
+        let racks = nodes.map(|node| self.machines[node].rack);
         for (direction, node) in nodes.into_iter().enumerate() {
             let gateway = self.machines[node].gateway;
             if let Some(queues) = &mut self.machines[gateway].queues {
                 arrival_time += queues[direction].transmit_packet(byte_count, &mut self.random)?;
+            }
+            if let Some(rack) = racks[direction].filter(|_| racks[0] != racks[1]) {
+                arrival_time += self.uplinks[rack][direction].transmit_packet(byte_count, &mut self.random)?;
             }
         }
         Some(arrival_time)
