@@ -5,13 +5,13 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::process::Resource;
-use tercet::{Node, Uri};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tercet::__private::PeerSemaphore;
+use tercet::{Metadata, Node, NodeId, Uri};
 use tokio::task::AbortHandle;
 use tokio_util::sync::CancellationToken;
 
@@ -43,7 +43,6 @@ struct Shared {
     traffic: Arc<Traffic>,
     /// The tasks that serve completely fetched blobs, the oldest first, and the memory that each holds.
     serving_tasks: Mutex<VecDeque<(AbortHandle, u64)>>,
-    save_permits: Semaphore,
     /// The directories whose partial files a timer will check.
     expiring_directories: Mutex<HashSet<PathBuf>>,
 }
@@ -52,12 +51,7 @@ impl Blobs {
     /// Uses `node` for blobs. To serve other recipients, it must listen, and its `peer_filter` must accept them.
     pub fn new(node: &Node, config: BlobConfig) -> Self {
         let (traffic, serving_tasks, expiring_directories) = Default::default();
-        let descriptor_limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
-        let save_permits = Semaphore::new((descriptor_limit / DESCRIPTOR_LIMIT_PER_SAVE).max(1) as usize);
-        Self {
-            node: node.clone(),
-            shared: Arc::new(Shared { config, traffic, serving_tasks, save_permits, expiring_directories }),
-        }
+        Self { node: node.clone(), shared: Arc::new(Shared { config, traffic, serving_tasks, expiring_directories }) }
     }
 
     /// Hashes the regular file at `path`, and hosts it for as long as a reference exists.
@@ -120,16 +114,18 @@ impl Blobs {
         &self.shared.traffic
     }
 
-    /// Waits until the process has the descriptors for another partial file.
-    pub(crate) async fn acquire_save_permit(&self) -> SemaphorePermit<'_> {
-        self.shared.save_permits.acquire().await.expect("the semaphore is never closed")
+    /// Waits until the process has the descriptors for another partial file, within the share of the blob's host.
+    pub(crate) async fn acquire_save_permit(&self, host_id: Option<NodeId>) -> impl Send + Sync {
+        static PERMITS: LazyLock<PeerSemaphore> = LazyLock::new(PeerSemaphore::default);
+        let descriptor_limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
+        PERMITS.acquire_one((descriptor_limit / DESCRIPTOR_LIMIT_PER_SAVE).max(1) as usize, host_id).await
     }
 
-    pub(crate) fn create_member(&self, content: &Arc<Content>) -> Member {
+    pub(crate) fn create_member(&self, content: &Arc<Content>, metadata: Metadata) -> Member {
         let BlobConfig { location, max_upload_rate, misbehavior, .. } = self.config();
         let sender = Sender::new(content.clone(), self.traffic().clone(), *max_upload_rate, *misbehavior);
         let uploader = Uploader::new(sender, content.layout(), false);
-        Member::new(&self.node, location.clone(), uploader, *max_upload_rate != Some(0))
+        Member::new(&self.node, location.clone(), metadata, uploader, *max_upload_rate != Some(0))
     }
 
     pub(crate) fn serve_in_background(&self, member: Member, memory_bytes: u64) {

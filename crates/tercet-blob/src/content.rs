@@ -8,6 +8,7 @@ use bao_tree::io::outboard::PreOrderOutboard;
 use bao_tree::io::sync::{self as bao, ReadAt, WriteAt};
 use bao_tree::io::{DecodeError, EncodeError};
 use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
 use tercet::__private::StagedFile;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -27,6 +28,8 @@ pub(crate) struct Content {
     data: Arc<dyn Storage>,
     tree: Arc<dyn Storage>,
     pieces: Mutex<PieceSet>,
+    /// For the pieces that have only their first segments, the offset of the first missing byte.
+    resume_offsets: Mutex<FxHashMap<usize, u64>>,
     /// The pieces of an earlier fetch are never served, since this blob's host may know no more than their hash.
     recovered_pieces: PieceSet,
     /// When a byte of any source last arrived, or else when this copy was created.
@@ -48,6 +51,7 @@ impl Content {
             data,
             tree,
             pieces,
+            resume_offsets: Mutex::default(),
             recovered_pieces: PieceSet::default(),
             last_arrival_at: Mutex::new(Instant::now()),
             is_sealed: RwLock::new(false),
@@ -93,6 +97,22 @@ impl Content {
     /// Call it once every segment of these pieces has been written.
     pub fn add_pieces(&self, indices: Range<usize>) {
         self.pieces.lock().insert_range(indices);
+    }
+
+    /// Call it once `segment` and all earlier segments of its piece have been written.
+    pub fn record_segment(&self, segment: &Range<u64>) {
+        let completed = self.layout.find_completed_pieces(segment);
+        if completed.is_empty() {
+            let mut offsets = self.resume_offsets.lock();
+            let offset = offsets.entry(completed.start).or_default();
+            *offset = segment.end.max(*offset);
+        }
+        self.add_pieces(completed);
+    }
+
+    /// Returns the offset in the blob up to which the piece `index` need not be read again.
+    pub fn find_resume_offset(&self, index: usize) -> u64 {
+        self.resume_offsets.lock().get(&index).copied().unwrap_or(0)
     }
 
     /// Adds the pieces that an earlier fetch has left in the storage and that still match the hash. It blocks.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use scopeguard::ScopeGuard;
-use tercet::{ByteStream, Reconnecting, ReferenceError, SessionError, Uri};
+use tercet::{ByteStream, Metadata, ProgressReporter, Reconnecting, ReferenceError, Remote, SessionError, Uri};
 use tokio::io::AsyncReadExt;
 use tokio::time::Instant;
 
@@ -17,13 +17,14 @@ use crate::layout::{Layout, MAX_BLOB_BYTES};
 use crate::mesh::{Member, download_pieces};
 use crate::partial::PartialFile;
 use crate::piece_set::PieceSet;
-use crate::protocol::{MAX_INLINE_BYTES, OpenedBlob, SourceRef};
+use crate::protocol::{MAX_INLINE_BYTES, OpenedBlob, SourceRef, add_metadata};
 use crate::storage::{MemoryStorage, run_blocking, run_cancellable};
 use crate::{BlobError, BlobHash, BlobRef, Blobs, Description, Storage, remove_expired_partial_files};
 
 const DEFAULT_MAX_MEMORY_BYTES: u64 = 1 << 30;
 const DEFAULT_RECONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+const REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// A fetch that has received no byte for this long leaves its partial file to one that waits for it.
 const SUPERSEDE_DELAY: Duration = Duration::from_secs(3);
 
@@ -40,6 +41,9 @@ pub struct Fetch {
     expected_hash: Option<BlobHash>,
     max_length: Option<u64>,
     reconnect_timeout: Duration,
+    metadata: Metadata,
+    /// Of the incoming call that awaits the fetch.
+    reporter: Option<ProgressReporter>,
     /// The latest report of progress.
     verified_bytes: Option<u64>,
     is_replaced: Arc<Mutex<bool>>,
@@ -74,6 +78,8 @@ impl Fetch {
     pub(crate) fn new(blobs: Blobs, origin: Origin) -> Self {
         let (reconnect_timeout, progress_callback) = (DEFAULT_RECONNECT_TIMEOUT, Box::new(|_| ()));
         Self {
+            reporter: blobs.node().find_progress_reporter(),
+            metadata: Metadata::default(),
             blobs,
             origin,
             expected_hash: None,
@@ -103,6 +109,19 @@ impl Fetch {
     /// Calls `callback` once the length is known, and whenever more bytes are verified. It must not block.
     pub fn on_progress(self, callback: impl FnMut(Progress) + Send + 'static) -> Self {
         Self { progress_callback: Box::new(callback), ..self }
+    }
+
+    /// Restarts the timeout of that incoming call whenever the fetch advances. Default: the call whose handler has created the
+    /// fetch, so only a task that the handler has spawned needs this.
+    pub fn report_to(self, reporter: ProgressReporter) -> Self {
+        Self { reporter: Some(reporter), ..self }
+    }
+
+    /// Adds `key` to the metadata of every call of the fetch, **to other recipients too**. The metadata of the blob's reference
+    /// goes only to its host.
+    pub fn metadata(mut self, key: impl Into<String>, value: impl Into<String>) -> Self {
+        self.metadata.insert(key, value);
+        self
     }
 
     /// Makes [`save`](Self::save) replace its file under the lock of `is_replaced`, which it then sets. For the Python package.
@@ -164,6 +183,7 @@ impl Fetch {
             Origin::Reference(blob) => blob.clone(),
             Origin::Uri(uri) => self.blobs.node().connect(uri).await?,
         };
+        let blob = add_metadata(blob, &self.metadata);
         let OpenedBlob { description, content, source } = blob.open_blob().cancel_on_drop().await?;
         let Description { hash, length } = description;
         let max_length = self.max_length.unwrap_or(default_max_length).min(MAX_BLOB_BYTES);
@@ -201,11 +221,15 @@ impl Fetch {
         path: &Path,
     ) -> Result<(), BlobError> {
         let blobs = self.blobs.clone();
-        let _permit = blobs.acquire_save_permit().await;
-        let file = scopeguard::guard(Arc::new(PartialFile::lock(path).await?), |file| {
-            blobs.schedule_expiry(file.destination_directory());
-        });
-        let result = self.complete_file(description, host, &file).await;
+        let host_id = host.1.object_id().map(|id| id.host());
+        // Both waits end when other saves do, which have timeouts of their own.
+        let _permit = report_during(self.reporter.as_ref(), blobs.acquire_save_permit(host_id)).await;
+        let file = Arc::new(report_during(self.reporter.as_ref(), PartialFile::lock(path)).await?);
+        let file = scopeguard::guard(file, |file| blobs.schedule_expiry(file.destination_directory()));
+        let result = tokio::select! {
+            result = self.complete_file(description, host, &file) => result,
+            () = file.keep_lock() => Err(BlobError::Superseded),
+        };
         let Err(error) = result else {
             ScopeGuard::into_inner(file);
             return Ok(());
@@ -226,13 +250,13 @@ impl Fetch {
         file: &Arc<PartialFile>,
     ) -> Result<(), BlobError> {
         let (loaded_file, lifetime) = (file.clone(), self.blobs.config().partial_file_lifetime);
-        let content = run_cancellable(move |cancellation| {
+        let load = run_cancellable(move |cancellation| {
             _ = remove_expired_partial_files(loaded_file.destination_directory(), lifetime);
             loaded_file.load_content(description, cancellation).map(Arc::new)
-        })
-        .await?;
+        });
+        let content = report_during(self.reporter.as_ref(), load).await?;
         let member = self.download(&content, host, || file.has_waiter()).await?;
-        file.clone().commit(&content, self.is_replaced.clone()).await?;
+        report_during(self.reporter.as_ref(), file.clone().commit(&content, self.is_replaced.clone())).await?;
         self.blobs.serve_in_background(member, 0);
         Ok(())
     }
@@ -259,8 +283,10 @@ impl Fetch {
         mut host: (BlobRef, SourceRef),
         has_waiter: impl Fn() -> bool,
     ) -> Result<Member, BlobError> {
-        let Self { blobs, origin, reconnect_timeout, verified_bytes: reported_bytes, progress_callback, .. } = self;
-        let mut member = blobs.create_member(content);
+        let Self { blobs, origin, reconnect_timeout, metadata, reporter, progress_callback, .. } = self;
+        let reported_bytes = &mut self.verified_bytes;
+        let mut member = blobs.create_member(content, metadata.clone());
+        let mut reported_arrival_at = *content.last_arrival_at.lock();
         let (layout, mut last_progress_at) = (content.layout(), Instant::now());
         loop {
             let report_progress = |pieces: &PieceSet| {
@@ -269,8 +295,12 @@ impl Fetch {
                     last_progress_at = Instant::now();
                     progress_callback(Progress { verified_bytes, length: layout.length() });
                 }
-                let is_superseded =
-                    last_progress_at.max(*content.last_arrival_at.lock()).elapsed() >= SUPERSEDE_DELAY && has_waiter();
+                let arrival_at = *content.last_arrival_at.lock();
+                if arrival_at >= reported_arrival_at + REPORT_INTERVAL {
+                    reported_arrival_at = arrival_at;
+                    reporter.iter().for_each(ProgressReporter::report_progress);
+                }
+                let is_superseded = last_progress_at.max(arrival_at).elapsed() >= SUPERSEDE_DELAY && has_waiter();
                 if is_superseded { Err(BlobError::Superseded) } else { Ok(()) }
             };
             let result = download_pieces(blobs, &host.0, host.1, &mut member, content, report_progress).await;
@@ -282,13 +312,25 @@ impl Fetch {
                 ) => {
                     let remaining = reconnect_timeout.saturating_sub(last_progress_at.elapsed());
                     host = tokio::select! {
-                        result = reopen_blob(blobs, uri, content.description()) => result?,
+                        result = reopen_blob(blobs, uri, metadata, content.description()) => result?,
                         () = tokio::time::sleep(remaining) => return Err(error),
                         () = wait_for_waiter(&has_waiter) => return Err(BlobError::Superseded),
                     };
                 }
                 (Err(error), _) => return Err(error),
             }
+        }
+    }
+}
+
+/// Counts the whole of `work`, which is local, as progress.
+async fn report_during<T>(reporter: Option<&ProgressReporter>, work: impl Future<Output = T>) -> T {
+    let Some(reporter) = reporter else { return work.await };
+    let mut work = std::pin::pin!(work);
+    loop {
+        match tokio::time::timeout(5 * REPORT_INTERVAL, &mut work).await {
+            Ok(output) => return output,
+            Err(_) => reporter.report_progress(),
         }
     }
 }
@@ -307,11 +349,17 @@ async fn wait_for_waiter(has_waiter: impl Fn() -> bool) {
 }
 
 /// Waits until `uri` is reachable again.
-async fn reopen_blob(blobs: &Blobs, uri: &Uri, expected: Description) -> Result<(BlobRef, SourceRef), BlobError> {
+async fn reopen_blob(
+    blobs: &Blobs,
+    uri: &Uri,
+    metadata: &Metadata,
+    expected: Description,
+) -> Result<(BlobRef, SourceRef), BlobError> {
     let mut connection = Reconnecting::<BlobRef>::new(blobs.node(), uri.clone());
     loop {
         tokio::time::sleep(RECONNECT_DELAY).await;
         let blob = connection.next_reference().await.ok_or(ReferenceError::Session(SessionError::LocalShutdown))?;
+        let blob = add_metadata(blob, metadata);
         match blob.open_blob().cancel_on_drop().await {
             Ok(OpenedBlob { description, source: Some(source), .. }) if description == expected => {
                 return Ok((blob, source));

@@ -37,7 +37,7 @@ pub fn check_segment(piece_index: usize, length_error: i64, edit: impl FnOnce(&m
     let find_segment = |layout: Layout| {
         let mut pieces = PieceSet::empty(layout.piece_count());
         pieces.insert(piece_index.min(layout.piece_count() - 1));
-        layout.list_segments(&pieces).last().expect("a piece has a segment")
+        layout.list_segments(&pieces, 0).last().expect("a piece has a segment")
     };
     let mut original = Vec::new();
     CONTENT.encode_segment(&find_segment(CONTENT.layout()), &mut original).expect("memory can be read");

@@ -66,11 +66,16 @@ impl Layout {
         pieces.count_ones(..) as u64 * self.piece_bytes - padding
     }
 
-    /// Returns the segments in which `pieces` are sent, in ascending order.
-    pub fn list_segments(self, pieces: &PieceSet) -> impl Iterator<Item = Range<u64>> + Send + use<> {
+    /// Returns the segments in which `pieces` are sent, in ascending order, without those that end by `start_offset`.
+    pub fn list_segments(
+        self,
+        pieces: &PieceSet,
+        start_offset: u64,
+    ) -> impl Iterator<Item = Range<u64>> + Send + use<> {
         pieces.list_runs().into_iter().flat_map(move |run| {
             let Range { start, end } = self.to_byte_range(run);
-            let indices = start / MAX_SEGMENT_BYTES..end.div_ceil(MAX_SEGMENT_BYTES);
+            let first_offset = if end <= start_offset { u64::MAX } else { start.max(start_offset) };
+            let indices = first_offset / MAX_SEGMENT_BYTES..end.div_ceil(MAX_SEGMENT_BYTES);
             indices.map(move |index| start.max(index * MAX_SEGMENT_BYTES)..end.min((index + 1) * MAX_SEGMENT_BYTES))
         })
     }
@@ -102,12 +107,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn start_offset_leaves_out_the_segments_that_end_by_it() -> Result<(), BlobError> {
+        for (length, start_offset) in
+            [(1_000_000, 0), (1_000_000, 200_000), (20_000_000_000, 3 << 20), (1 << 20, u64::MAX)]
+        {
+            let (layout, mut pieces) = (Layout::new(length)?, PieceSet::empty(8));
+            pieces.extend([0, 2, 3, 6]);
+            let expected = layout.list_segments(&pieces, 0).filter(|segment| segment.end > start_offset);
+            assert!(layout.list_segments(&pieces, start_offset).eq(expected), "start_offset={start_offset}");
+        }
+        Ok(())
+    }
+
+    #[test]
     fn segments_of_all_pieces_cover_the_blob_and_complete_each_piece_once() -> Result<(), BlobError> {
         for length in [1, MIN_PIECE_BYTES, MIN_PIECE_BYTES + 1, 100_000_000, (4 << 30) + 1, 20_000_000_000] {
             let layout = Layout::new(length)?;
             let pieces = PieceSet::full(layout.piece_count());
             let (mut offset, mut piece_index) = (0, 0);
-            for segment in layout.list_segments(&pieces) {
+            for segment in layout.list_segments(&pieces, 0) {
                 assert!(segment.start == offset && segment.end - offset <= MAX_SEGMENT_BYTES, "segment={segment:?}");
                 let completed = layout.find_completed_pieces(&segment);
                 assert_eq!(completed.start, piece_index);

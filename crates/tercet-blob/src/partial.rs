@@ -3,7 +3,8 @@
 //! They are in a private directory beside the destination. `NAME` is a hash of its file name.
 //!
 //! - `NAME.tree` has a header and the verified part of the hash tree, in the pre-order layout of `bao-tree` with blocks of
-//!   64 KiB. A fetch holds its lock.
+//!   64 KiB. A fetch holds its lock, and updates its modification time every second. A waiting fetch removes a file
+//!   whose holder has stopped doing so.
 //! - `NAME.TOKEN.data` becomes the destination. Each fetch gives it a new random token and locks it, so it cannot commit or
 //!   share the file of another fetch even if somebody removes files meanwhile.
 //! - `NAME.wait` is locked by the fetches that wait for `NAME.tree`.
@@ -17,10 +18,11 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
 use tercet::__private::StagedFile;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::content::Content;
@@ -34,6 +36,9 @@ const FORMAT_VERSION: u32 = 1;
 /// The magic, the version, the blob's length and its hash. Integers are little-endian.
 const HEADER_BYTES: usize = 64;
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// The holder of a lock that has had no heartbeat for this long is taken to be paused.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct PartialFile {
     destination: PathBuf,
@@ -48,6 +53,16 @@ struct DataFile {
     writer: RwLock<Option<File>>,
 }
 
+/// A failed attempt to lock.
+#[derive(Default)]
+struct Conflict {
+    _waiter_lock: Option<File>,
+    heartbeat: Option<Heartbeat>,
+}
+
+/// The inode and the modification time of `NAME.tree`. It is only compared for equality, so the clock may be wrong.
+type Heartbeat = (u64, SystemTime);
+
 /// The exclusive use of the files with one `NAME`.
 struct NameLock {
     /// Their path without an extension.
@@ -60,14 +75,36 @@ impl PartialFile {
     pub async fn lock(destination: &Path) -> io::Result<Self> {
         let destination = destination.to_owned();
         let destination = run_blocking(move || StagedFile::resolve_destination(&destination)).await?;
-        let mut _waiter_lock = None;
+        let (mut conflict, mut changed_at) = (Conflict::default(), Instant::now());
         loop {
             let destination = destination.clone();
-            match run_blocking(move || Self::try_lock(destination)).await? {
+            let expired_heartbeat = conflict.heartbeat.filter(|_| changed_at.elapsed() >= HEARTBEAT_TIMEOUT);
+            match run_blocking(move || Self::try_lock(destination, expired_heartbeat)).await? {
                 Ok(partial_file) => return Ok(partial_file),
-                Err(wait_file) => _waiter_lock = wait_file,
+                Err(new_conflict) => {
+                    if new_conflict.heartbeat != conflict.heartbeat {
+                        changed_at = Instant::now();
+                    }
+                    conflict = new_conflict;
+                }
             }
             tokio::time::sleep(LOCK_RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Shows waiting fetches that this one is not paused. Returns once one of them has taken the files over.
+    pub async fn keep_lock(self: &Arc<Self>) {
+        loop {
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+            let file = self.clone();
+            let renew = move || {
+                _ = file.lock.tree_file.set_modified(SystemTime::now());
+                // A commit removes the files itself.
+                io::Result::Ok(file.lock.is_current() || file.data.writer.read().is_none())
+            };
+            if matches!(run_blocking(renew).await, Ok(false)) {
+                return;
+            }
         }
     }
 
@@ -125,20 +162,28 @@ impl PartialFile {
         get_directory(&self.destination)
     }
 
-    /// The inner error has a waiter's lock, if one could be taken.
-    fn try_lock(destination: PathBuf) -> io::Result<Result<Self, Option<File>>> {
+    /// Breaks the lock of a holder whose latest heartbeat is still `expired_heartbeat`.
+    fn try_lock(destination: PathBuf, expired_heartbeat: Option<Heartbeat>) -> io::Result<Result<Self, Conflict>> {
         let directory = get_partial_directory(get_directory(&destination));
         let stem = directory.join(&blake3::hash(destination.file_name().unwrap_or_default().as_bytes()).to_hex()[..32]);
         let lock = match create_private_directory(&directory).and_then(|()| NameLock::try_acquire(&stem)) {
             Ok(Some(lock)) => lock,
             Ok(None) => {
-                return Ok(Err(open_or_create(&stem.with_extension("wait"))
-                    .ok()
-                    .filter(|file| file.try_lock_shared().is_ok())));
+                let tree_path = stem.with_extension("tree");
+                let heartbeat =
+                    tree_path.metadata().and_then(|metadata| Ok((metadata.ino(), metadata.modified()?))).ok();
+                if heartbeat.is_some() && heartbeat == expired_heartbeat {
+                    _ = fs::remove_file(tree_path);
+                }
+                let wait_file = open_or_create(&stem.with_extension("wait")).ok();
+                return Ok(Err(Conflict {
+                    _waiter_lock: wait_file.filter(|file| file.try_lock_shared().is_ok()),
+                    heartbeat,
+                }));
             }
             // Another fetch has just removed the directory.
             Err(error) if error.kind() == ErrorKind::NotFound && get_directory(&destination).is_dir() => {
-                return Ok(Err(None));
+                return Ok(Err(Conflict::default()));
             }
             Err(error) => return Err(error),
         };

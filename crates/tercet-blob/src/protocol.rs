@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tercet::{ByteStream, Context, NodeId};
+use tercet::{ByteStream, Context, Metadata, NodeId, Remote};
 
 use crate::{Description, Location};
 
@@ -44,8 +44,14 @@ pub trait Source {
     /// Waits until the source has one of the missing pieces and the bandwidth to send it, or for a short timeout.
     async fn request_offer(&self, context: Context, request: OfferRequest) -> Result<Offer, String>;
     /// Returns `pieces` in ascending order. They are split at every gap and every multiple of 1 MiB, and each segment has the
-    /// encoding of `bao-tree`, with blocks of 64 KiB.
-    async fn read(&self, context: Context, pieces: Bytes, offer_id: Option<u64>) -> Result<ByteStream, String>;
+    /// encoding of `bao-tree`, with blocks of 64 KiB. The segments that end at or before `start_offset` are left out.
+    async fn read(
+        &self,
+        context: Context,
+        pieces: Bytes,
+        start_offset: u64,
+        offer_id: Option<u64>,
+    ) -> Result<ByteStream, String>;
     /// Frees the bandwidth of an offer.
     async fn end_offer(&self, context: Context, offer: EndedOffer);
 }
@@ -120,4 +126,8 @@ pub struct EndedOffer {
     pub id: u64,
     /// Whether all the pieces that were read have arrived.
     pub is_delivered: bool,
+}
+
+pub(crate) fn add_metadata<R: Remote>(reference: R, metadata: &Metadata) -> R {
+    metadata.iter().fold(reference, |reference, (key, value)| reference.with_metadata(key, value))
 }

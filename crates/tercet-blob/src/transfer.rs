@@ -14,7 +14,9 @@ use tokio::time::Instant;
 
 use crate::buffer_pool::Buffer;
 use crate::content::Content;
+use crate::error::flatten_result;
 use crate::piece_set::PieceSet;
+use crate::protocol::SourceRef;
 use crate::traffic::Traffic;
 use crate::{BlobError, Misbehavior};
 
@@ -48,7 +50,7 @@ impl Sender {
         self.content.lock().take();
     }
 
-    pub fn create_stream(self: Arc<Self>, pieces: &PieceSet) -> io::Result<ByteStream> {
+    pub fn create_stream(self: Arc<Self>, pieces: &PieceSet, start_offset: u64) -> io::Result<ByteStream> {
         if !pieces.is_subset(&self.content()?.list_served_pieces()) {
             return Err(io::Error::other("the source does not have all of the requested pieces"));
         }
@@ -56,8 +58,11 @@ impl Sender {
             return Ok(ByteStream::from_stream(stream::pending()));
         }
         let layout = self.content()?.layout();
-        let length = layout.list_segments(pieces).map(|segment| layout.compute_encoded_length(&segment) as u64).sum();
-        let segments = stream::iter(layout.list_segments(pieces));
+        let length = layout
+            .list_segments(pieces, start_offset)
+            .map(|segment| layout.compute_encoded_length(&segment) as u64)
+            .sum();
+        let segments = stream::iter(layout.list_segments(pieces, start_offset));
         let (max_rate, traffic) = (self.max_rate, self.traffic.clone());
         let chunks = segments.then(move |segment| self.clone().encode_segment(segment));
         let Some(rate) = max_rate else { return Ok(ByteStream::from_stream(chunks).with_length(length)) };
@@ -104,17 +109,29 @@ impl Receiver {
         Self { content, traffic, shared_depth, waiting_since: Arc::new(Mutex::new(Some(Instant::now()))) }
     }
 
-    /// Adds each piece to the content as soon as it is whole. Bytes beyond the last segment are never read.
-    pub async fn receive_pieces(&self, mut stream: ByteStream, pieces: &PieceSet) -> Result<(), BlobError> {
+    /// Reads `pieces` from `source`, and adds each to the content as soon as it is whole. The first one continues where an
+    /// interrupted read has ended. Bytes beyond the last segment are never read.
+    pub fn receive_pieces(
+        self,
+        source: &SourceRef,
+        pieces: &PieceSet,
+        offer_id: Option<u64>,
+    ) -> impl Future<Output = Result<(), BlobError>> + use<> {
         let layout = self.content.layout();
-        for segment in layout.list_segments(pieces) {
-            let encoded = self.read_exact(&mut stream, layout.compute_encoded_length(&segment)).await?;
-            self.traffic.record_receipt(segment.end - segment.start, self.shared_depth);
-            *self.waiting_since.lock() = None;
-            self.content.write_segment(segment.clone(), Cursor::new(encoded)).await?;
-            self.content.add_pieces(layout.find_completed_pieces(&segment));
+        let start_offset = pieces.minimum().map_or(0, |index| self.content.find_resume_offset(index));
+        let call = source.read(pieces.encode(), start_offset, offer_id).cancel_on_drop();
+        let segments = layout.list_segments(pieces, start_offset);
+        async move {
+            let mut stream = flatten_result(call.await)?;
+            for segment in segments {
+                let encoded = self.read_exact(&mut stream, layout.compute_encoded_length(&segment)).await?;
+                self.traffic.record_receipt(segment.end - segment.start, self.shared_depth);
+                *self.waiting_since.lock() = None;
+                self.content.write_segment(segment.clone(), Cursor::new(encoded)).await?;
+                self.content.record_segment(&segment);
+            }
+            Ok(())
         }
-        Ok(())
     }
 
     /// The bytes are copied at once, because a chunk pins one of the node's receive buffers.
@@ -134,5 +151,58 @@ impl Receiver {
             stream.consume(byte_count);
         }
         Ok(buffer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tercet::Node;
+
+    use super::*;
+    use crate::Storage;
+    use crate::mesh::{Role, SourceObject, Uploader};
+    use crate::storage::MemoryStorage;
+
+    /// Its pieces have two segments.
+    const LENGTH: u64 = (4 << 30) + 1;
+
+    /// Zeros, of which one read at `failing_offset` fails.
+    struct Zeros {
+        failing_offset: Mutex<Option<u64>>,
+    }
+
+    impl Storage for Zeros {
+        fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+            buffer.fill(0);
+            self.failing_offset
+                .lock()
+                .take_if(|failing| *failing == offset)
+                .map_or(Ok(()), |_| Err(io::Error::other("")))
+        }
+
+        fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[tokio::test]
+    async fn interrupted_read_of_a_piece_continues_at_its_next_segment() -> anyhow::Result<()> {
+        let (node, traffic) = (Node::builder().start().await?, Arc::new(Traffic::default()));
+        let storage = Arc::new(Zeros { failing_offset: None.into() });
+        let original = Arc::new(Content::from_storage(storage.clone(), LENGTH, &Default::default())?);
+        let uploader =
+            Uploader::new(Sender::new(original.clone(), traffic.clone(), None, None), original.layout(), true);
+        let source = SourceRef::new(&node, SourceObject { uploader, role: Role::Host { recipient: node.id() } });
+        let tree = Arc::new(MemoryStorage::with_length(original.layout().tree().outboard_size())?);
+        let copy = Arc::new(Content::new(original.description(), storage.clone(), tree)?);
+        let mut pieces = PieceSet::empty(original.layout().piece_count());
+        pieces.insert(0);
+
+        let read = || Receiver::new(copy.clone(), traffic.clone(), None).receive_pieces(&source, &pieces, None);
+        *storage.failing_offset.lock() = Some(1 << 20);
+        assert!(read().await.is_err() && copy.pieces().is_clear());
+        read().await?;
+        assert_eq!((copy.pieces(), traffic.statistics.lock().received_bytes), (pieces, 2 << 20));
+        Ok(())
     }
 }

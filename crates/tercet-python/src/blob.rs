@@ -12,11 +12,13 @@ use tercet::{Remote, Uri};
 use tercet_blob::{BlobRef, Blobs, Description, Fetch, Progress};
 use tokio::sync::watch;
 
+use crate::call::intercept_call;
 use crate::error::{Error, parse_seconds, parse_timeout, to_value_error};
 use crate::exit::extract_path;
 use crate::fork::{ProcessLocal, Slot};
 use crate::operation::Operation;
-use crate::reference::Reference;
+use crate::reference::{Metadata, Reference};
+use crate::request::Context;
 use crate::runtime::ensure_runtime;
 use crate::save::{ReplacementFlag, Save, StopFunction, spawn_stoppable};
 
@@ -34,13 +36,14 @@ impl BlobConfig {
     #[new]
     #[pyo3(signature = (
         *, location = None, max_upload_rate = None, serve_timeout = None, max_served_blobs = None,
-        source_lifetime = None, partial_file_lifetime = None
+        max_served_memory_bytes = None, source_lifetime = None, partial_file_lifetime = None
     ))]
     fn new(
         location: Option<&str>,
         max_upload_rate: Option<u64>,
         serve_timeout: Option<f64>,
         max_served_blobs: Option<usize>,
+        max_served_memory_bytes: Option<u64>,
         source_lifetime: Option<f64>,
         partial_file_lifetime: Option<f64>,
     ) -> PyResult<Self> {
@@ -52,6 +55,7 @@ impl BlobConfig {
             max_upload_rate,
             serve_timeout: parse_duration("serve_timeout", serve_timeout, defaults.serve_timeout)?,
             max_served_blobs: max_served_blobs.unwrap_or(defaults.max_served_blobs),
+            max_served_memory_bytes: max_served_memory_bytes.unwrap_or(defaults.max_served_memory_bytes),
             source_lifetime: parse_duration("source_lifetime", source_lifetime, defaults.source_lifetime)?,
             partial_file_lifetime: parse_duration(
                 "partial_file_lifetime",
@@ -97,22 +101,31 @@ pub struct BlobFetch {
 }
 
 impl BlobFetch {
-    /// `source` is a reference or a URI.
+    /// `source` is a reference or a URI. `context` is that of the handler which creates the fetch.
     pub fn new(
         blobs: &Blobs,
         source: &Bound<'_, PyAny>,
         expected_hash: Option<&str>,
         max_length: Option<u64>,
         reconnect_timeout: Option<f64>,
+        context: Option<&Context>,
     ) -> PyResult<Self> {
         let mut fetch = if let Ok(reference) = source.cast::<Reference>() {
-            blobs.fetch(&BlobRef::from_reference(reference.get().clone_inner()?))
+            let blob = BlobRef::from_reference(reference.get().clone_inner()?);
+            blobs
+                .fetch(&reference.get().metadata.iter().fold(blob, |blob, (key, value)| blob.with_metadata(key, value)))
         } else if let Ok(uri) = source.cast::<PyString>() {
             blobs.fetch_uri(&uri.to_str()?.parse::<Uri>().map_err(to_value_error)?)
         } else {
             let type_name = source.get_type().name()?;
             return Err(PyTypeError::new_err(format!("blob must be a Reference or a URI, got {type_name}")));
         };
+        for (key, value) in intercept_call(source.py(), "open_blob", Metadata::new())? {
+            fetch = fetch.metadata(key, value);
+        }
+        if let Some(context) = context {
+            fetch = fetch.report_to(context.0.get()?.progress_reporter());
+        }
         if let Some(hash) = expected_hash {
             fetch = fetch.expect_hash(hash.parse().map_err(to_value_error)?);
         }

@@ -21,6 +21,15 @@ use crate::value::to_value;
 
 static INTERCEPTS_CALLS: AtomicBool = AtomicBool::new(false);
 
+/// Returns `metadata` as the interceptors leave it for a call of `method`.
+pub fn intercept_call(py: Python<'_>, method: &str, metadata: Metadata) -> PyResult<Metadata> {
+    static INTERCEPT_CALL: LazyImport = LazyImport::new();
+    if !INTERCEPTS_CALLS.load(Ordering::Relaxed) {
+        return Ok(metadata);
+    }
+    call_python(INTERCEPT_CALL.import(py, "tercet._interceptors", "intercept_call")?, (method, metadata))?.extract()
+}
+
 /// Makes every later call pass through `tercet._interceptors.intercept_call`.
 #[pyfunction]
 pub fn enable_call_interception() {
@@ -66,12 +75,8 @@ impl RemoteMethod {
 impl RemoteMethod {
     /// Returns the reference, with the metadata of a new call.
     fn prepare_target(&self, py: Python<'_>) -> PyResult<tercet::Reference> {
-        static INTERCEPT_CALL: LazyImport = LazyImport::new();
-        let (target, mut metadata) = (self.target.get().clone_inner()?, self.target.get().metadata.clone());
-        if INTERCEPTS_CALLS.load(Ordering::Relaxed) {
-            let intercept_call = INTERCEPT_CALL.import(py, "tercet._interceptors", "intercept_call")?;
-            metadata = call_python(intercept_call, (&self.name, metadata))?.extract::<Metadata>()?;
-        }
+        let target = self.target.get().clone_inner()?;
+        let metadata = intercept_call(py, &self.name, self.target.get().metadata.clone())?;
         Ok(metadata.into_iter().fold(target, |target, (key, value)| target.with_metadata(key, value)))
     }
 

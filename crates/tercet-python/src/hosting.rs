@@ -86,7 +86,7 @@ impl RequestQueue {
         Ok(tercet::Reference::new_dynamic(node, object).into())
     }
 
-    /// Makes this queue receive `$describe` and the administration's calls, while the process has interceptors.
+    /// Makes this queue receive `$describe` and the calls of the administration and of blobs, while the process has interceptors.
     fn receive_builtin_calls(&self) -> Result<(), Error> {
         let EventChannel { node, sender, .. } = self.0.get()?;
         node.set_builtin_executor(BuiltinProxy(sender.clone()));
@@ -143,6 +143,11 @@ struct BuiltinProxy(mpsc::UnboundedSender<Event>);
 impl BuiltinExecutor for BuiltinProxy {
     fn is_enabled(&self) -> bool {
         INTERCEPTS_BUILTIN_CALLS.load(Ordering::Relaxed)
+    }
+
+    /// A holder reaches a blob's other objects only through the results of these calls.
+    fn covers_interface(&self, name: &str) -> bool {
+        name == "Blob"
     }
 
     fn run_job(

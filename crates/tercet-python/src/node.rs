@@ -150,8 +150,9 @@ impl NativeNode {
         expected_hash: Option<&str>,
         max_length: Option<u64>,
         reconnect_timeout: Option<f64>,
+        context: Option<&crate::request::Context>,
     ) -> PyResult<BlobFetch> {
-        BlobFetch::new(self.blobs.get()?, blob, expected_hash, max_length, reconnect_timeout)
+        BlobFetch::new(self.blobs.get()?, blob, expected_hash, max_length, reconnect_timeout, context)
     }
 
     fn stop_serving_blobs(&self) -> Result<(), Error> {

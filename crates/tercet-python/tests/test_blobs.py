@@ -229,18 +229,44 @@ def test_blobs_pass_to_and_from_a_rust_node(command: str, tmp_path: Path) -> Non
     assert (tmp_path / "output").read_bytes() == LARGE_CONTENT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K89: the calls of a fetch are made and served in Rust")
-async def test_interceptors_see_the_calls_of_a_fetch(host: tercet.Node, client: tercet.Node) -> None:
-    methods = []
+class TokenCheck(tercet.Interceptor):
+    def __init__(self):
+        self.sent_token = None
+        self.handled_methods = []
 
-    class Recorder(tercet.Interceptor):
-        def before_call(self, method: str, metadata: dict[str, str]) -> None:
-            methods.append(method)
+    def before_call(self, method, metadata):
+        if self.sent_token:
+            metadata["token"] = self.sent_token
 
-    uri = host.publish("blob", await host.host_blob(b"content"))
-    tercet.set_interceptors([Recorder()])
+    @contextlib.contextmanager
+    def around_handler(self, interface, method, context):
+        if context.metadata.get("token") != "secret":
+            raise PermissionError("invalid token")
+        self.handled_methods.append(f"{interface}.{method}")
+        yield
+
+
+@pytest.mark.parametrize("content", [b"content", LARGE_CONTENT], ids=["small", "large"])
+async def test_interceptors_see_the_calls_of_a_fetch(host: tercet.Node, client: tercet.Node, content: bytes) -> None:
+    uri, check = host.publish("blob", await host.host_blob(content)), TokenCheck()
+    tercet.set_interceptors([check])
     try:
-        await client.fetch_blob(uri).read_all()
+        with pytest.raises(tercet.NotExecutedError, match="invalid token"):
+            await client.fetch_blob(uri).read_all()
+        assert await client.fetch_blob((await client.connect(uri)).with_metadata(token="secret")).read_all() == content
+        check.sent_token = "secret"
+        assert await client.fetch_blob(uri).read_all() == content
     finally:
         tercet.set_interceptors([])
-    assert methods
+    assert check.handled_methods.count("Blob.open_blob") == 2
+
+
+async def test_progress_of_a_fetch_restarts_the_timeout_of_its_handler(host: tercet.Node) -> None:
+    class Worker:
+        async def install(self, toolchain: tercet.Reference) -> int:
+            return len(await host.fetch_blob(toolchain).read_all())
+
+    # The upload takes about 3 s.
+    async with tercet.Node(config={"call_timeout": "1s", "link_mbit_per_s": 50}) as caller:
+        worker = await caller.connect(host.publish("worker", host.host(Worker())))
+        assert await worker.install(toolchain=await caller.host_blob(LARGE_CONTENT)) == len(LARGE_CONTENT)

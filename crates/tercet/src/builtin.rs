@@ -1,5 +1,5 @@
 //! Lets the Python package run its interceptors around the calls that the library answers itself: `$describe`, and those
-//! of the administration. Unlike an [`Interceptor`](crate::Interceptor), they need a thread of their own.
+//! of the administration and of blobs. Unlike an [`Interceptor`](crate::Interceptor), they need a thread of their own.
 
 use std::pin::Pin;
 
@@ -9,13 +9,16 @@ use tokio::sync::oneshot;
 use crate::object::Handler;
 use crate::{Context, Node, RequestError};
 
-/// Runs the handler of a built-in call, which never waits.
+/// Runs the handler of a built-in call until it ends or first waits.
 pub type BuiltinJob = Box<dyn FnOnce() + Send>;
 
 /// Decides where and whether the built-in calls of a node run.
 pub trait BuiltinExecutor: Send + Sync + 'static {
     /// Whether the next call must pass through [`run_job`](Self::run_job).
     fn is_enabled(&self) -> bool;
+
+    /// Whether all calls of a Rust object with this interface are built-in ones.
+    fn covers_interface(&self, name: &str) -> bool;
 
     /// Calls [`Context::check_start`] and then `job`, or else refuses the call. An error replaces the handler's result.
     fn run_job(
@@ -42,13 +45,15 @@ pub(crate) fn defer_handler(
     (interface, method): (&str, &str),
     handler: Handler,
 ) -> Handler {
-    let (sender, mut receiver) = oneshot::channel();
-    let job = Box::new(move || _ = handler.future.now_or_never().map(|result| sender.send(result)));
+    let ((sender, mut receiver), mut future) = (oneshot::channel(), handler.future);
+    let job = Box::new(move || _ = sender.send((&mut future).now_or_never().ok_or(future)));
     let outcome = executor.run_job(context, interface, method, job);
     Handler::new(false, async move {
         outcome.await?;
-        receiver
-            .try_recv()
-            .unwrap_or_else(|_| Err(RequestError::HandlerPanicked("a built-in call has no result".into())))
+        match receiver.try_recv() {
+            Ok(Ok(result)) => result,
+            Ok(Err(future)) => future.await,
+            Err(_) => Err(RequestError::HandlerPanicked("a built-in call has no result".into())),
+        }
     })
 }

@@ -57,8 +57,10 @@ impl HostedObject {
     #[inline]
     fn dispatch_call(&self, call: IncomingCall<'_>) -> Result<Handler, RequestError> {
         if let Some(executor) = call.node.shared().settings.builtin_executor.get()
-            && (call.method == DESCRIBE_METHOD || self.summary.0 == AdministrationRef::__SUMMARY)
             && executor.is_enabled()
+            && (call.method == DESCRIBE_METHOD
+                || self.summary.0 == AdministrationRef::__SUMMARY
+                || (!self.defers_start && executor.covers_interface(self.summary.name())))
         {
             let (names, metadata) = ((self.summary.name(), call.method), call.metadata.clone());
             let context =

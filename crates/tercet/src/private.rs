@@ -12,7 +12,7 @@ pub use crate::call::Method;
 use crate::object::HandlerResult;
 pub use crate::object::{Handler, encode_result, host_object};
 pub use crate::reflection::TypeCollector;
-pub use crate::stream::{StagedFile, Upstream};
+pub use crate::stream::{PeerSemaphore, StagedFile, Upstream};
 pub use crate::summary::DESCRIBE_METHOD;
 
 /// Joins the lines of a documentation comment.

@@ -166,6 +166,11 @@ pub trait Remote: Clone + Send + Sync + 'static {
         self.as_reference().with_options(|options| _ = options.metadata.insert(key, value))
     }
 
+    /// Returns what [`with_metadata`](Self::with_metadata) has set.
+    fn call_metadata(&self) -> &crate::Metadata {
+        &self.as_reference().options().metadata
+    }
+
     /// Waits until the reference's queue has capacity for another call. Waiting tasks proceed in order.
     ///
     /// It also waits while the host is overloaded by this node's detached calls. Without it, such calls are refused.

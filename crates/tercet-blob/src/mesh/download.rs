@@ -19,7 +19,7 @@ use super::window::Window;
 use crate::content::Content;
 use crate::error::flatten_result;
 use crate::piece_set::PieceSet;
-use crate::protocol::{BlobRef, EndedOffer, Introduction, Offer, OfferRequest, SourceRef};
+use crate::protocol::{BlobRef, EndedOffer, Introduction, Offer, OfferRequest, SourceRef, add_metadata};
 use crate::transfer::Receiver;
 use crate::{BlobError, Blobs};
 
@@ -48,6 +48,7 @@ pub(crate) async fn download_pieces(
     mut report_progress: impl FnMut(&PieceSet) -> Result<(), BlobError>,
 ) -> Result<(), BlobError> {
     let Member { registration, greetings, uploader } = member;
+    let host_source = add_metadata(host_source, blob.call_metadata());
     let mut download = Download::start(blobs, content, uploader, registration, host_source);
     registration.leave();
     let mut introductions = registration.request_peers(blob, Vec::new(), 0).boxed().fuse();
@@ -118,8 +119,9 @@ impl<'a> Download<'a> {
         download
     }
 
-    fn add_peer(&mut self, introduction: Introduction) {
+    fn add_peer(&mut self, mut introduction: Introduction) {
         let now = Instant::now();
+        introduction.source = add_metadata(introduction.source, &self.registration.metadata);
         if let Some(key) = self.sources.add_peer(now, introduction) {
             self.uploader.set_import_depth(self.sources.picker.find_import_depth());
             self.request_offer(now, key, None);

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tercet::{Grant, Node, ReferenceState, Remote};
+use tercet::{Grant, Metadata, Node, ReferenceState, Remote};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::uploader::{Role, SourceObject, Uploader};
 use crate::error::flatten_result;
-use crate::protocol::{BlobRef, Introduction, MAX_PEERS, MembershipRef, SourceRef};
+use crate::protocol::{BlobRef, Introduction, MAX_PEERS, MembershipRef, SourceRef, add_metadata};
 use crate::{BlobError, Location};
 
 /// One fetch's part in the mesh. Dropping it ends the serving at once.
@@ -28,17 +28,19 @@ pub(super) struct Registration {
     /// `None` if the node uploads nothing.
     source: Option<SourceRef>,
     is_listening: bool,
+    /// For the calls to peers.
+    pub metadata: Metadata,
     /// The member ID and the entry at the host.
     membership: Mutex<Option<(u64, MembershipRef)>>,
 }
 
 impl Member {
-    pub fn new(node: &Node, location: Location, uploader: Arc<Uploader>, is_serving: bool) -> Self {
+    pub fn new(node: &Node, location: Location, metadata: Metadata, uploader: Arc<Uploader>, is_serving: bool) -> Self {
         let (sender, greetings) = mpsc::channel(MAX_PEERS);
         let object = SourceObject { uploader: uploader.clone(), role: Role::Member { greetings: sender } };
         let source = is_serving.then(|| SourceRef::new(node, object));
         let is_listening = !node.addresses().is_empty();
-        let registration = Registration { location, source, is_listening, membership: Mutex::default() };
+        let registration = Registration { location, source, is_listening, metadata, membership: Mutex::default() };
         Self { registration, greetings, uploader: CloseOnDrop(uploader) }
     }
 
@@ -91,7 +93,8 @@ impl Registration {
             None => {
                 let source = self.source.clone().filter(|_| self.is_listening);
                 let joined = flatten_result(blob.join(self.location.clone(), source).cancel_on_drop().await)?;
-                *self.membership.lock() = Some((joined.member_id, joined.membership));
+                *self.membership.lock() =
+                    Some((joined.member_id, add_metadata(joined.membership, blob.call_metadata())));
                 (joined.member_id, joined.introductions)
             }
         };
@@ -112,6 +115,6 @@ impl Registration {
         };
         let source = source.restrict(Grant::new().lifetime(lifetime).no_onward_gifts());
         let greeting = Introduction { member_id, node_id: object_id.host(), shared_depth, lifetime, source };
-        _ = peer.source.greet(greeting).detach();
+        _ = add_metadata(peer.source.clone(), &self.metadata).greet(greeting).detach();
     }
 }

@@ -12,7 +12,6 @@ use tokio::time::Instant;
 use super::picker::SourceKey;
 use super::window::Flight;
 use crate::BlobError;
-use crate::error::flatten_result;
 use crate::piece_set::PieceSet;
 use crate::protocol::SourceRef;
 use crate::transfer::Receiver;
@@ -39,9 +38,8 @@ struct Entry {
 
 impl Reads {
     pub fn start(&mut self, read: Read, source: &SourceRef, receiver: Receiver) {
-        let call = source.read(read.pieces.encode(), read.offer_id).cancel_on_drop();
-        let (pieces, waiting_since) = (read.pieces.clone(), receiver.waiting_since.clone());
-        let task = self.tasks.spawn(async move { receiver.receive_pieces(flatten_result(call.await)?, &pieces).await });
+        let waiting_since = receiver.waiting_since.clone();
+        let task = self.tasks.spawn(receiver.receive_pieces(source, &read.pieces, read.offer_id));
         self.entries.insert(task.id(), Entry { read, waiting_since, task });
     }
 

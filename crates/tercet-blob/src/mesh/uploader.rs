@@ -228,9 +228,16 @@ impl Source for SourceObject {
         })
     }
 
-    async fn read(&self, context: Context, pieces: Bytes, offer_id: Option<u64>) -> Result<ByteStream, String> {
+    async fn read(
+        &self,
+        context: Context,
+        pieces: Bytes,
+        start_offset: u64,
+        offer_id: Option<u64>,
+    ) -> Result<ByteStream, String> {
         let pieces = PieceSet::decode(&pieces, self.uploader.layout.piece_count())?;
-        let stream = self.uploader.sender.clone().create_stream(&pieces).map_err(|error| error.to_string())?;
+        let stream =
+            self.uploader.sender.clone().create_stream(&pieces, start_offset).map_err(|error| error.to_string())?;
         self.uploader.update(|state, now| {
             state.record_activity(now, context.caller());
             offer_id.inspect(|&id| state.queue.record_read(context.caller(), id, &pieces));

@@ -19,7 +19,7 @@ async fn join_blob(gift: &BlobRef, source: Option<SourceRef>) -> Result<Joined> 
 
 /// Reads the first of eight pieces.
 async fn read_first_piece(source: &SourceRef) -> Result<u64> {
-    let mut stream = source.read(vec![1].into(), None).await?.map_err(|message| anyhow!(message))?;
+    let mut stream = source.read(vec![1].into(), 0, None).await?.map_err(|message| anyhow!(message))?;
     Ok(tokio::io::copy_buf(&mut stream, &mut tokio::io::sink()).await?)
 }
 
@@ -119,7 +119,7 @@ async fn long_lists_of_peers_and_pieces_are_refused() -> Result<()> {
     assert!(membership.introduce(vec![1; MAX_PEERS + 1], 0).await?.is_err());
     assert!(membership.introduce(vec![1], usize::MAX).await?.is_err());
     let source = gift.open_blob().await?.source.context("no source")?;
-    assert!(source.read(vec![0xff; MIB].into(), None).await?.is_err());
+    assert!(source.read(vec![0xff; MIB].into(), 0, None).await?.is_err());
     Ok(())
 }
 
@@ -138,7 +138,7 @@ impl Source for SilentSource {
         std::future::pending().await
     }
 
-    async fn read(&self, _: tercet::Context, _: Bytes, _: Option<u64>) -> Result<ByteStream, String> {
+    async fn read(&self, _: tercet::Context, _: Bytes, _: u64, _: Option<u64>) -> Result<ByteStream, String> {
         Err("no pieces".into())
     }
 
@@ -163,7 +163,7 @@ impl Blob for HashOnlyBlob {
 
 async fn count_readable_bytes(source: &SourceRef, pieces: Vec<u8>) -> usize {
     let mut bytes = Vec::new();
-    if let Ok(Ok(mut stream)) = source.read(pieces.into(), None).await {
+    if let Ok(Ok(mut stream)) = source.read(pieces.into(), 0, None).await {
         _ = stream.read_to_end(&mut bytes).await;
     }
     bytes.len()

@@ -2,8 +2,8 @@
 
 mod authority;
 mod bad_input;
-mod known_issues;
 mod mesh;
 mod resumption;
 mod single_recipient;
 mod support;
+mod timeouts;

@@ -151,6 +151,8 @@ define_wire_enum! {
         29 => DialBack(handshake: SessionId),
         /// A detached call has waited this long for the CPU, and would have been refused if it were awaited.
         96 => Overloaded(delay: Duration),
+        /// The call's handler has advanced, which restarts a timeout that is no fixed deadline.
+        110 => Progress(call: CallName),
     }
 }
 

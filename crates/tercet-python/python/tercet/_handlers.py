@@ -83,7 +83,7 @@ class HostedObject:
 
 
 def run_builtin_method(request: Request) -> None:
-    """Runs `$describe` or a method of the administration inside the interceptors."""
+    """Runs `$describe`, or a method of the administration or of a blob, inside the interceptors."""
     enter_interceptors = partial(intercept_handler, str(request.builtin_interface))
     contextvars.Context().run(_call_blocking_method, request, enter_interceptors, _start_builtin_method)
 

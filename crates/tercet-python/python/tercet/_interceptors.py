@@ -11,6 +11,8 @@ _TRACE_KEYS = ("traceparent", "tracestate")
 
 # The trace headers of the call that the current handler serves.
 trace_headers: ContextVar[dict[str, str] | None] = ContextVar("tercet_trace_headers", default=None)
+# The context of that call.
+handler_context: ContextVar[Context | None] = ContextVar("tercet_handler_context", default=None)
 
 
 class Interceptor:
@@ -63,6 +65,7 @@ def report_call(method: str, timings: Timings) -> None:
 def intercept_handler(interface: str, request: Request) -> AbstractContextManager[object]:
     """Returns the context manager of all interceptors."""
     context = request.context
+    handler_context.set(context)
     metadata = context.metadata
     if not _interceptors and "traceparent" not in metadata:
         return nullcontext()

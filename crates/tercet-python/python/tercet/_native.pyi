@@ -167,6 +167,7 @@ class BlobConfig:
         max_upload_rate: int | None = None,
         serve_timeout: float | None = None,
         max_served_blobs: int | None = None,
+        max_served_memory_bytes: int | None = None,
         source_lifetime: float | None = None,
         partial_file_lifetime: float | None = None,
     ) -> Self: ...
@@ -298,7 +299,12 @@ class NativeNode:
     def get_statistics(self) -> dict[str, Any]: ...
     def host_blob(self, source: str | os.PathLike[str] | bytes) -> Operation[Reference]: ...
     def fetch_blob(
-        self, blob: Reference | str, expected_hash: str | None, max_length: int | None, reconnect_timeout: float | None
+        self,
+        blob: Reference | str,
+        expected_hash: str | None,
+        max_length: int | None,
+        reconnect_timeout: float | None,
+        context: Context | None,
     ) -> BlobFetch: ...
     def stop_serving_blobs(self) -> None: ...
     def get_blob_statistics(self) -> dict[str, Any]: ...

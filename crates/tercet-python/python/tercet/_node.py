@@ -10,6 +10,7 @@ from typing import Any, Self
 
 from tercet._dispatch import Dispatcher
 from tercet._handlers import HostedObject
+from tercet._interceptors import handler_context
 from tercet._logging import start_log_thread
 from tercet._native import BlobConfig, BlobFetch, NativeNode, NodeKey, Operation, Reconnecting, Reference
 from tercet._thread_pool import ThreadPool
@@ -111,7 +112,7 @@ class Node:
 
         The file stays open, so it may be renamed or removed. Dropping the operation stops the hashing.
         """
-        with self._lock_dispatcher():  # The dispatcher keeps the node running, and intercepts `$describe`.
+        with self._lock_dispatcher():  # The dispatcher keeps the node running, and runs the interceptors.
             return self._node.host_blob(source)
 
     def fetch_blob(
@@ -124,13 +125,15 @@ class Node:
     ) -> BlobFetch:
         """Prepares a fetch, which its `save` or `read_all` starts. The node serves what it has to other recipients.
 
+        In a handler, the fetch's progress restarts the timeout of the handler's call.
+
         Args:
             blob: A reference that this node holds, or a URI. A fetch from a URI survives a restart of the host.
             expected_hash: The BLAKE3 hash in hexadecimal. Default: the hash that the host announces.
             max_length: The most bytes to accept. Default: 1 GiB for `read_all`, and the free space for `save`.
             reconnect_timeout: Seconds for which a fetch from a URI tries to reach a lost host. Default: 60.
         """
-        return self._node.fetch_blob(blob, expected_hash, max_length, reconnect_timeout)
+        return self._node.fetch_blob(blob, expected_hash, max_length, reconnect_timeout, handler_context.get())
 
     def stop_serving_blobs(self) -> None:
         """Stops serving the blobs that have been fetched completely, which releases their files and memory."""

@@ -42,7 +42,7 @@ pub(super) fn start_request<'a>(
     notifications: &mut Vec<Notification>,
 ) -> (StateGuard<'a>, Time) {
     let Request { id, caller, .. } = request;
-    let _caller_scope = Caller { peer: caller, request: id }.enter();
+    let _caller_scope = Caller::new(shared, caller, id).enter();
     let invocation = Invocation { id, object, method: request.method.clone(), caller };
     let mut lifetime = request.is_cancelled.then(|| CallLifetime::new(node.shared(), request.deadline, true));
     let result = match catch_panic(|| invocation.object.start(node, request, &mut lifetime)).flatten() {
@@ -96,7 +96,7 @@ impl Invocation {
             if shared.has_reply_backlog.load(Relaxed) {
                 ready!(poll_reply_capacity(&node, id, !self.object.defers_start, context.waker()));
             }
-            let (start, _caller_scope) = (shared.runtime.now(), Caller { peer: self.caller, request: id }.enter());
+            let (start, _caller_scope) = (shared.runtime.now(), Caller::new(shared, self.caller, id).enter());
             let result = self.poll_handler(&node, &mut future, context);
             self.check_duration(&node, start);
             result

@@ -8,6 +8,7 @@ use tercet_proto::RequestId;
 
 use super::peer_semaphore::Demand;
 use crate::NodeId;
+use crate::shared::Shared;
 
 thread_local! {
     static CURRENT: Cell<Option<Caller>> = const { Cell::new(None) };
@@ -17,16 +18,27 @@ thread_local! {
 pub(crate) struct Caller {
     pub peer: NodeId,
     pub request: RequestId,
+    /// The address of the partition in which `request` is valid.
+    partition_address: usize,
 }
 
 impl Caller {
+    #[inline]
+    pub(crate) fn new(partition: &Shared, peer: NodeId, request: RequestId) -> Self {
+        Self { peer, request, partition_address: std::ptr::from_ref(partition).addr() }
+    }
+
+    pub(crate) fn is_served_by(self, partition: &Shared) -> bool {
+        self.partition_address == std::ptr::from_ref(partition).addr()
+    }
+
     /// Makes this the current caller until the result is dropped.
     #[inline]
     pub(crate) fn enter(self) -> impl Drop {
         scopeguard::guard(CURRENT.replace(Some(self)), |outer| CURRENT.set(outer))
     }
 
-    pub(super) fn find_current() -> Option<Self> {
+    pub(crate) fn find_current() -> Option<Self> {
         CURRENT.get()
     }
 

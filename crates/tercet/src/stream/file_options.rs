@@ -70,7 +70,8 @@ impl FileOptions {
 
     /// Like [`open`](Self::open) in the handler of `context`, for a task that the handler has spawned.
     pub async fn open_for_caller(self, context: &Context, path: impl AsRef<Path>) -> io::Result<ByteStream> {
-        self.open_as(Some(Caller { peer: context.caller, request: context.request_id }), path.as_ref().into()).await
+        self.open_as(Some(Caller::new(context.node.shared(), context.caller, context.request_id)), path.as_ref().into())
+            .await
     }
 
     /// Creates a stream of a regular file that is already open. It neither uses nor moves the file's position, so any

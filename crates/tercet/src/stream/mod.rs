@@ -39,6 +39,7 @@ use self::counted::CountedSource;
 use self::descriptor::OpenFile;
 pub use self::file_options::FileOptions;
 use self::file_writer::FileWriter;
+pub use self::peer_semaphore::PeerSemaphore;
 use self::receiver::{Progress, Receiver};
 pub use self::relay::Upstream;
 pub use self::save::StagedFile;

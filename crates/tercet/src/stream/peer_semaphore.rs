@@ -18,7 +18,7 @@ type RequestKey = u64;
 
 /// Serves the waiting peers round-robin, and the waiters of each peer in order.
 #[derive(Default)]
-pub(super) struct PeerSemaphore(Mutex<State>);
+pub struct PeerSemaphore(Mutex<State>);
 
 #[derive(Clone, Copy)]
 pub(super) struct Demand {
@@ -86,6 +86,11 @@ impl PeerSemaphore {
         };
         _ = receiver.await;
         permit
+    }
+
+    /// Like `acquire`, for one permit. Dropping the result releases it.
+    pub async fn acquire_one(&'static self, capacity: usize, peer: Option<NodeId>) -> impl Send + Sync {
+        self.acquire(capacity, Demand { peer, request: None, count: 1 }).await
     }
 
     pub(super) fn has_waiters(&self) -> bool {

@@ -242,6 +242,11 @@ impl CallTerms {
         self.is_detached() && self.timeout_kind == TimeoutKind::Default
     }
 
+    /// Whether the handler's reports of progress restart the timeout.
+    pub fn accepts_progress_reports(&self) -> bool {
+        (self.timeout_kind == TimeoutKind::Default || self.has_streams()) && !self.is_cancelled()
+    }
+
     /// Whether the call's own deadline counts from the start of its handler. A call with streams has only theirs.
     pub fn starts_timeout_with_handler(&self) -> bool {
         self.suspends_timeouts() && !self.has_streams()

@@ -50,6 +50,14 @@ impl RequestHandle<'_> {
         self.partition.update_context(self.id.session, |context| context.send(&ImportFrame::Overloaded(delay)));
     }
 
+    /// Restarts the call's timeout, unless that is a fixed deadline.
+    pub fn report_progress(&mut self) {
+        let RequestId { session, call } = self.id;
+        self.partition.update_exports(session, |exports, context| {
+            exports.update(context, call.reference, |export, context| export.report_progress(context, call.position))
+        });
+    }
+
     /// Ready if the handler may be polled, and so may allocate its result. Otherwise [`Event::RequestResumed`] follows.
     pub fn poll_reply_capacity(&mut self) -> Poll<()> {
         let poll =

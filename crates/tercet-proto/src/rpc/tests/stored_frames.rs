@@ -204,3 +204,8 @@ fn decode_the_stored_frames() {
         assert_eq!(packet::Frame::decode_exact(&stored).map(|frame| frame.encode_to_vec()), Ok(stored));
     }
 }
+
+#[test]
+fn encode_the_stored_bytes_of_a_report_of_progress() {
+    assert_eq!(ImportFrame::Progress(CALL).encode_to_vec(), [110, 0xac, 2, 2]);
+}

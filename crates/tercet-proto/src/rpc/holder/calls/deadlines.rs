@@ -44,6 +44,14 @@ impl Tables {
         self.apply_deadline(id);
     }
 
+    /// Applies a report of progress from the handler of call `id`, which is listed.
+    pub fn restart_call_timeout(&mut self, id: CallId) {
+        let call = &mut self.calls.entries[id];
+        if call.terms.accepts_progress_reports() {
+            (call.progress_at, self.references[call.reference].calls.progress_at) = (self.now, self.now);
+        }
+    }
+
     /// Ends a call whose handler the host has cancelled after `timeout`. Even if the program has raised that since, the
     /// handler was told that nobody reads its result.
     pub fn handle_overdue_call(&mut self, id: CallId, timeout: Duration, is_for_gift: bool) {

@@ -95,6 +95,23 @@ impl Export {
         }
     }
 
+    /// Restarts the timeout of a running call, here and at its holder.
+    pub fn report_progress(&mut self, context: &mut Context, position: Position) {
+        const MAX_REPORTS_PER_TIMEOUT: u32 = 8;
+
+        let (now, name) = (context.now(), CallName { reference: self.number, position });
+        if let Some(call) = self.queue.find_running(position)
+            && call.terms.accepts_progress_reports()
+            && now >= call.made_at + call.terms.timeout() / MAX_REPORTS_PER_TIMEOUT
+            && context.link.get_features().contains(crate::Features::CALL_PROGRESS)
+        {
+            call.made_at = now;
+            let id = context.create_request_id(name);
+            context.tables.outbox.emit(Event::RequestDeadlineChanged(id, call.deadline()));
+            context.send(&crate::rpc::frame::ImportFrame::Progress(name));
+        }
+    }
+
     /// Cancels the queued and the running calls. Those in the sorted `kept_calls` that need nothing more from their caller
     /// are left to their deadlines, which are then at most one retention away.
     pub(super) fn cancel_calls(&mut self, context: &mut Context, kept_calls: &[Position]) {

@@ -69,6 +69,10 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
             let id = tables.references[*imports.entries.get(&call.reference)?].calls.find_sent(call.position)?;
             tables.handle_overdue_call(id, timeout, is_for_gift);
         }
+        ImportFrame::Progress(call) => {
+            let id = tables.references[*imports.entries.get(&call.reference)?].calls.find_sent(call.position)?;
+            tables.restart_call_timeout(id);
+        }
         ImportFrame::Overloaded(delay) => tables.budgets.record_overload(tables.now, context.link.key(), delay),
         ImportFrame::Revoked(revoker) if tables.revokers.is_revoked(revoker) == Some(false) => {}
         ImportFrame::Revoked(revoker) => issuer::remove_revoker(context, revoker, None),

@@ -1,0 +1,111 @@
+//! Fetches that outlast a timeout or a lifetime.
+
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tercet::{CallError, Config, Node, Remote, UnknownReason};
+use tercet_blob::{BlobConfig, BlobError, BlobRef, Blobs, Storage};
+
+use crate::support::*;
+
+const CALL_TIMEOUT: Duration = Duration::from_millis(600);
+
+/// Each MiB takes a third of `CALL_TIMEOUT`, however many are read at once.
+#[derive(Default)]
+struct SlowZeros(parking_lot::Mutex<u64>);
+
+const SLOW_LENGTH: u64 = 8 * MIB as u64;
+
+impl Storage for SlowZeros {
+    fn read_at(&self, _: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut read_bytes = self.0.lock();
+        *read_bytes += buffer.len() as u64;
+        // The first pass computes the hash.
+        if *read_bytes > SLOW_LENGTH {
+            std::thread::sleep((CALL_TIMEOUT / 3).mul_f64(buffer.len() as f64 / MIB as f64));
+        }
+        buffer.fill(0);
+        Ok(())
+    }
+}
+
+#[tercet::interface(concurrent)]
+trait Store {
+    async fn put(&self, blob: BlobRef) -> bool;
+}
+
+impl Store for Blobs {
+    async fn put(&self, blob: BlobRef) -> bool {
+        self.fetch(&blob).to_bytes().await.is_ok()
+    }
+}
+
+/// Returns a client with a short `call_timeout`, and its reference to a new store.
+async fn connect_to_store() -> Result<(Blobs, StoreRef)> {
+    let config = Config { call_timeout: CALL_TIMEOUT, ..Config::default() };
+    let client = Blobs::new(&Node::builder().config(config).start().await?, BlobConfig::default());
+    let server = start_node().await?;
+    let uri = server.node().publish("store", &StoreRef::new(server.node(), server.clone()))?;
+    let store = client.node().connect(&uri).await?;
+    Ok((client, store))
+}
+
+fn is_timeout(result: &Result<bool, CallError>) -> bool {
+    matches!(result, Err(CallError::OutcomeUnknown(UnknownReason::Timeout { .. })))
+}
+
+#[tokio::test]
+async fn progress_of_an_upload_restarts_the_timeout_of_its_call() -> Result<()> {
+    let (client, store) = connect_to_store().await?;
+    assert!(store.put(client.host_storage(Arc::new(SlowZeros::default()), SLOW_LENGTH).await?).await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn progress_of_a_fetch_from_a_third_node_restarts_the_timeout_too() -> Result<()> {
+    let ((client, store), host) = (connect_to_store().await?, start_node().await?);
+    let blob = host.host_storage(Arc::new(SlowZeros::default()), SLOW_LENGTH).await?;
+    assert!(store.put(give_blob(&blob, &client).await?).await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn fixed_deadline_and_stalled_upload_still_time_out() -> Result<()> {
+    let (client, store) = connect_to_store().await?;
+    let blob = client.host_storage(Arc::new(SlowZeros::default()), SLOW_LENGTH).await?;
+    assert!(is_timeout(&store.with_timeout(CALL_TIMEOUT).put(blob).await));
+    let (blob, _gate) = GatedStorage::host(&client, &create_content(0, 4 * MIB), 2 * MIB).await?;
+    assert!(is_timeout(&store.put(blob).await));
+    Ok(())
+}
+
+fn get_tree_path(directory: &std::path::Path) -> std::path::PathBuf {
+    let partial_directory = directory.join(format!(".tercet-partial-{}", rustix::process::geteuid().as_raw()));
+    partial_directory.join(format!("{}.tree", &blake3::hash(b"blob").to_hex()[..32]))
+}
+
+#[tokio::test]
+async fn save_ends_behind_a_paused_process() -> Result<()> {
+    let (node, directory, content) = (start_node().await?, tempfile::tempdir()?, create_content(0, MIB));
+    let (tree_path, path) = (get_tree_path(directory.path()), directory.path().join("blob"));
+    std::fs::create_dir(tree_path.parent().expect("it has a directory"))?;
+    let tree_file = File::create(tree_path)?;
+    tree_file.lock()?;
+    RunningSave::start(node.fetch(&node.host_bytes(content.clone()).await?), &path).join().await??;
+    assert!(std::fs::read(path)? == content);
+    Ok(())
+}
+
+#[tokio::test]
+async fn save_whose_lock_was_broken_ends_as_superseded() -> Result<()> {
+    let (node, directory) = (start_node().await?, tempfile::tempdir()?);
+    let (blob, _gate) = GatedStorage::host(&node, &create_content(0, 4 * MIB), 2 * MIB).await?;
+    let save = RunningSave::start(node.fetch(&blob), &directory.path().join("blob"));
+    save.wait_for_bytes(1).await?;
+    std::fs::remove_file(get_tree_path(directory.path()))?;
+    assert!(matches!(save.join().await?, Err(BlobError::Superseded)));
+    Ok(())
+}
