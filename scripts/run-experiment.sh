@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
 # Runs one of the variants of a workload that are listed below. Further arguments, such as `--output DIR`, go to `tercet-grid run`.
+# The `fleet-` commands run a list of workloads on many machines; docs/fleet.md describes them.
 set -euo pipefail
 
 root=$(cd "$(dirname "$0")/.." && pwd)
+grid=${TERCET_GRID:-$root/target/release/tercet-grid}
 scale=scale.one_machine
 experiment=${1:?usage: run-experiment.sh EXPERIMENT --output DIR [ARGUMENT]...}
 shift
@@ -12,7 +14,7 @@ extra_arguments=("$@")
 run_workload() {
     local workload=$1
     shift
-    exec "${TERCET_GRID:-$root/target/release/tercet-grid}" run "$root/workloads/$workload.toml" \
+    exec "$grid" run "$root/workloads/$workload.toml" \
         "${@/#/--set=}" "${extra_arguments[@]}"
 }
 
@@ -39,10 +41,84 @@ run_giver_fault() {
         jobs.fresh_object_share=0 duration_s=18 drain_s=20 'pass={}' "fault=[$1]"
 }
 
+# visit_slots FUNCTION RUN_LIST HOSTS HOST_INDEX BEGIN: calls FUNCTION for each line "NAME WORKLOAD [OPTION]..." of RUN_LIST.
+# Each slot has time to start the processes, for the whole workload, and to write the summary.
+visit_slots() {
+    local line words name arguments description setup_s length_s slot_start slot_end=$5
+    while read -u 3 line || [[ $line ]]; do
+        [[ $line && $line != '#'* ]] || continue
+        words=$(xargs printf '%s\n' <<<"$line")
+        mapfile -t arguments <<<"$words"
+        name=${arguments[0]}
+        arguments=(run "${arguments[@]:1}" --hosts "$3" --host-index "$4")
+        description=$("$grid" "${arguments[@]}" --start-at 0 --output "$name" --dry-run)
+        length_s=$(sed -n 's/^length_s: //p' <<<"$description")
+        setup_s=$((${SETUP_S:-12} + $(sed -n 's/^max_processes_per_machine: //p' <<<"$description") / 10))
+        [[ $description != *'has_known_pairs: true'* ]] || ((setup_s += 20))
+        slot_start=$slot_end
+        slot_end=$((slot_start + setup_s + length_s + ${SUMMARY_S:-10} + length_s / 20))
+        arguments+=(--start-at $((slot_start + setup_s)))
+        "$1"
+    done 3<"$2"
+}
+
+print_slot() {
+    local times
+    times=$(printf '@%s\n' "$slot_start" $((slot_start + setup_s)) "$slot_end" | date --utc --file - +%T | xargs)
+    echo "$name: $((slot_end - slot_start)) s; setup, start and end at $times UTC"
+    sed '1,3d; s/^/    /' <<<"$description"
+}
+
+# A failed run does not stop the later ones. Its archive then has only the logs.
+run_slot() {
+    local directory=$work_directory/$name wait_s=$((slot_start - EPOCHSECONDS)) status=0
+    sleep $((wait_s > 0 ? wait_s : 0))
+    "$grid" "${arguments[@]}" --output "$directory" &>"$directory.log" || status=$?
+    echo "$name: exit status $status, $((slot_end - EPOCHSECONDS)) s before the end of its slot" | tee -a "$directory.log"
+    mkdir -p "$directory/summary"
+    tail --bytes 4000 "$directory.log" >"$directory/summary/launcher.log"
+    head --bytes 4000 "$directory/nodes.log" >"$directory/summary/nodes.log" || true
+    tar --create --xz --file "$archive_directory/$name.$host_index.tar.xz" --directory "$directory/summary" .
+    [[ ${KEEP_HISTORY:-} ]] || rm -rf "$directory"/{history,baseline-history,measurements}
+}
+
+# report_fleet OUTPUT_DIRECTORY ARCHIVE_DIRECTORY...: merges the archives of each run. The exit status is the highest of the reports'.
+report_fleet() {
+    local output_directory=$1 archives archive name names=() status worst_status=0
+    shift
+    archives=$(find "$@" -name '*.tar.xz')
+    while read -r archive; do
+        name=$(basename "${archive:?no archive was found}" .tar.xz)
+        mkdir -p "$output_directory/${name%.*}/machine${name##*.}"
+        tar --extract --file "$archive" --directory "$output_directory/${name%.*}/machine${name##*.}"
+        names+=("${name%.*}")
+    done <<<"$archives"
+    while read -r name; do
+        status=0
+        "$grid" report "$output_directory/$name"/machine*/ --output "$output_directory/$name" \
+            &>"$output_directory/$name/report.txt" || status=$?
+        echo "$name: exit status $status; see $output_directory/$name/report.txt"
+        worst_status=$((status > worst_status ? status : worst_status))
+    done < <(printf '%s\n' "${names[@]}" | sort --unique)
+    return "$worst_status"
+}
+
 giver_link='at_s=1, target="schedulers", peer="shards"'
 five_gib=$((5 << 30))
 
 case $experiment in
+    fleet-plan) visit_slots print_slot "$1" "${2:?usage: fleet-plan RUN_LIST HOSTS [BEGIN]}" 0 "${3:-0}" ;;
+    fleet-run)
+        archive_directory=${6:?usage: fleet-run RUN_LIST HOSTS HOST_INDEX BEGIN WORK_DIRECTORY ARCHIVE_DIRECTORY}
+        host_index=$3 work_directory=$5
+        mkdir -p "$work_directory" "$archive_directory"
+        visit_slots true "${@:1:4}"
+        visit_slots run_slot "${@:1:4}"
+        ;;
+    fleet-report)
+        : "${2:?usage: fleet-report OUTPUT_DIRECTORY ARCHIVE_DIRECTORY...}"
+        report_fleet "$@"
+        ;;
     peak | stampede | wide) run_workload "$experiment" ;;
     peak-short | wide-short) run_workload "${experiment%-short}" warmup_s=10 duration_s=15 'probe=[]' 'pass={}' ;;
     *-loss)

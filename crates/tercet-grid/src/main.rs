@@ -23,6 +23,7 @@ use clap::{Parser, Subcommand};
 use baseline::{Grpc, HarnessOnly, PlainSockets, TokenSystem};
 use harness::{schedule::WorkRates, system::run_node};
 use launch::{Launch, NodeArguments, NodeProcess, RunArguments};
+use plan::Plan;
 use report::Verdict;
 use workload::Baseline;
 
@@ -75,6 +76,12 @@ fn run_command(command: Option<Command>) -> Result<u8> {
     match command {
         None => {
             Ok(demo::run_demonstration().map_or_else(|error| report_error(&error, EXIT_VOID), Verdict::get_exit_code))
+        }
+        Some(Command::Run(arguments)) if arguments.dry_run => {
+            let plan = Plan::new(arguments.build_manifest()?)?;
+            fault::check_injection(&plan)?;
+            println!("{}", plan.describe());
+            Ok(0)
         }
         Some(Command::Run(arguments)) => {
             let launch = Launch::prepare(&arguments)?;

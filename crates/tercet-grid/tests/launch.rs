@@ -252,6 +252,39 @@ fn fleet_reports_when_the_transfers_of_a_stampede_end() {
 }
 
 #[test]
+fn run_list_is_queued_packed_and_merged_although_one_machine_has_no_node() {
+    let fleet = Fleet::new(6);
+    let [hosts, runs, archives] = ["hosts", "list.runs", "archives"].map(|name| fleet.directory.path().join(name));
+    let ip: Ipv4Addr = fs::read_to_string(&hosts).unwrap().lines().next().unwrap().parse().unwrap();
+    let roles = ["scheduler", "scheduler", "shard", "worker"].into_iter().zip(ip.to_bits()..);
+    let lines: String = roles.map(|(role, ip)| format!("{} role={role}\n", Ipv4Addr::from_bits(ip))).collect();
+    fs::write(&hosts, lines).unwrap();
+    let template = create_run_command(Path::new(""));
+    let arguments: Vec<_> = template.get_args().map(|argument| format!("'{}'", argument.display())).collect();
+    let options = arguments[4..].join(" ");
+    fs::write(&runs, format!("# A comment.\n\nfirst.run {} {options} --set warmup_s=0", arguments[1])).unwrap();
+    let create_script_command = |name: &str| {
+        let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/run-experiment.sh"));
+        command.arg(name).env("TERCET_GRID", GRID).env("SETUP_S", "4").stdout(Stdio::null()).stderr(Stdio::piped());
+        command
+    };
+    let begin = UNIX_EPOCH.elapsed().unwrap().as_secs() + 1;
+    let start_queue = |index| {
+        let mut command = create_script_command("fleet-run");
+        command.args([&runs, &hosts]).args([index as u64, begin].map(|number| number.to_string()));
+        command.args([&fleet.get_output(index), &archives]).spawn().unwrap()
+    };
+    [0, 1, 2, 3].map(start_queue).into_iter().for_each(|queue| assert_exit(queue, 0, ""));
+    assert_exit(
+        create_script_command("fleet-report").args([fleet.directory.path(), &archives]).spawn().unwrap(),
+        0,
+        "",
+    );
+    let report = fs::read(fleet.directory.path().join("first.run/report.json")).unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&report).unwrap()["process_count"], PROCESS_COUNT);
+}
+
+#[test]
 fn restarted_machine_rejoins_and_its_earlier_history_is_inconclusive() {
     let fleet = Fleet::new(1);
     let [scheduler_launcher, mut shard_launcher, worker_launcher] =

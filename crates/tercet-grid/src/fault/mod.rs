@@ -11,7 +11,7 @@ mod shaper;
 mod wall_clock;
 
 pub use log::{Cause, FaultRecord, read_fault_log};
-pub use namespace::enter_namespace;
+pub use namespace::{check_injection, enter_namespace};
 pub use network::NetworkFaults;
 pub use shaper::{LinkCounters, Shaper};
 pub use wall_clock::schedule_clock_steps;

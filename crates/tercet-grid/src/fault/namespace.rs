@@ -12,9 +12,8 @@ use rustix::process::{getegid, geteuid};
 
 use crate::plan::Plan;
 
-/// Moves this process into a new network namespace if `plan` has a link or a network fault to inject.
-/// The process must have one thread.
-pub fn enter_namespace(plan: &Plan) -> Result<()> {
+/// Fails if `plan` has a link or a network fault that a fleet would have to inject. Returns the first one's action.
+pub fn check_injection(plan: &Plan) -> Result<Option<String>> {
     let (action, alternative) = match super::paths::list_network_faults(plan).next() {
         Some((_, fault)) => (
             format!("inject the fault \"{}\"", fault.spec.kind),
@@ -23,12 +22,19 @@ pub fn enter_namespace(plan: &Plan) -> Result<()> {
         None if !plan.list_emulated_links().is_empty() => {
             ("emulate a [[link]]".to_owned(), "impose it with another tool and set `external = true`")
         }
-        None => return Ok(()),
+        None => return Ok(None),
     };
     ensure!(
         !plan.is_fleet(),
         "cannot {action} with --hosts, because it would change the machines' own networks; {alternative}"
     );
+    Ok(Some(action))
+}
+
+/// Moves this process into a new network namespace if `plan` has a link or a network fault to inject.
+/// The process must have one thread.
+pub fn enter_namespace(plan: &Plan) -> Result<()> {
+    let Some(action) = check_injection(plan)? else { return Ok(()) };
     create_namespace().with_context(|| {
         format!("cannot {action}: a network namespace needs CAP_SYS_ADMIN or unprivileged user namespaces")
     })?;

@@ -50,11 +50,14 @@ pub struct RunArguments {
     /// The time at which every machine begins the warmup
     #[arg(long, value_name = "UNIX_SECONDS", requires = "hosts", value_parser = clap::value_parser!(u64).range(..MAX_UNIX_SECONDS))]
     start_at: Option<u64>,
+    /// Validates the input, prints the run's length and placement as "KEY: VALUE" lines, and starts nothing
+    #[arg(long)]
+    pub dry_run: bool,
 }
 
 impl RunArguments {
     /// Reads the input files. Without `--hosts`, the one machine has a placeholder for its address.
-    pub(super) fn build_manifest(&self) -> Result<Manifest> {
+    pub fn build_manifest(&self) -> Result<Manifest> {
         let mut workload = Workload::load(&self.workload, &self.overrides)?;
         let baseline = (self.plain_sockets.then_some(Baseline::PlainSockets))
             .or(self.grpc.then_some(Baseline::Grpc { pool_size: self.grpc_pool }))

@@ -7,10 +7,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
 use rand::Rng;
 
 use super::RunClock;
-use crate::plan::Plan;
+use crate::plan::{Plan, Role};
 
 /// A datagram is one of these tags and a sequence number. A reply is never answered.
 const REQUEST_TAG: u8 = b'?';
@@ -72,11 +73,23 @@ pub(super) fn measure_loopback(plan: &Plan) -> Result<Vec<u32>> {
     Ok(round_trips)
 }
 
-/// Returns round trips in microseconds to the next machine of the fleet, measured shortly before the start.
+/// Returns round trips in microseconds to another machine of the fleet, measured shortly before the start.
 pub(super) fn measure_fleet(plan: &Plan, clock: RunClock) -> Result<Vec<u32>> {
     thread::sleep(clock.to_instant(Duration::ZERO).duration_since(Instant::now() + FLEET_LEAD));
-    let [own, next] = [0, 1].map(|step| plan.machines[(plan.machine_index + step) % plan.machines.len()].address);
-    measure_round_trips(own.ip(), next, FLEET_SAMPLE_COUNT, FLEET_GAP, FLEET_LEAD)
+    let [own, peer] = [plan.machine_index, choose_peer_machine(plan)].map(|index| plan.machines[index].address);
+    measure_round_trips(own.ip(), peer, FLEET_SAMPLE_COUNT, FLEET_GAP, FLEET_LEAD)
+}
+
+/// Returns a machine of shards if this one has workers, and otherwise one of workers, since those paths carry the jobs.
+fn choose_peer_machine(plan: &Plan) -> usize {
+    let has_workers = plan.get_local_nodes().iter().any(|&node| plan.get_role(node) == Role::Worker);
+    let peers = if has_workers { &plan.shards } else { &plan.workers };
+    let machines = peers.clone().map(|node| plan.get_machine(node)).filter(|&index| index != plan.machine_index);
+    let machines = machines.unique().collect_vec();
+    match plan.machine_index.checked_rem(machines.len()) {
+        Some(position) => machines[position],
+        None => (plan.machine_index + 1) % plan.machines.len(),
+    }
 }
 
 /// Ends early after `time_limit`, once it has tried to take one sample.

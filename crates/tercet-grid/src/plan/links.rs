@@ -42,6 +42,12 @@ impl Plan {
         self.nodes[node as usize].rack.map(usize::from)
     }
 
+    /// Returns the groups that contain `node`, the outermost first: its rack and, on a fleet, its machine.
+    pub fn list_location_components(&self, node: NodeIndex) -> impl Iterator<Item = String> {
+        let machine = self.is_fleet().then(|| format!("machine{}", self.get_machine(node)));
+        self.get_rack(node).map(|rack| format!("rack{rack}")).into_iter().chain(machine)
+    }
+
     /// Returns the links of nodes and racks that are not `external`.
     pub fn list_emulated_links(&self) -> Vec<EmulatedLink<'_>> {
         let node_links = (0..self.get_node_count()).filter_map(|node| {

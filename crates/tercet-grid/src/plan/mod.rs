@@ -2,6 +2,7 @@
 //!
 //! A plan is a pure function of its [`Manifest`], so every process of every machine derives the same one.
 
+mod description;
 mod events;
 mod links;
 mod machine;
@@ -183,6 +184,11 @@ impl Plan {
     /// Returns the nodes of this machine.
     pub fn get_local_nodes(&self) -> Vec<NodeIndex> {
         (0..self.get_node_count()).filter(|&node| self.get_machine(node) == self.machine_index).collect()
+    }
+
+    /// Returns whether any node runs on `machine`. A role can have more machines than nodes.
+    pub fn has_nodes(&self, machine: usize) -> bool {
+        self.nodes.iter().any(|node| usize::from(node.machine) == machine)
     }
 
     /// Returns the workers to which the base scheduler `scheduler` assigns jobs.

@@ -34,12 +34,11 @@ pub fn summarize_machine(directory: &Path) -> Result<Vec<String>> {
     fs::create_dir_all(&summary_directory).with_context(|| format!("cannot create {summary_directory:?}"))?;
     if plan.is_fleet() {
         shrink_summary(&plan, &mut summary);
-        let compact_path = summary_directory.join(COMPACT_HISTORY_FILE);
-        tercet_check::compact_directory(
-            &directory.join(HISTORY_DIRECTORY),
-            &compact_path,
-            &create_check_options(&plan)?,
-        )?;
+        if plan.has_nodes(plan.machine_index) {
+            let compact_path = summary_directory.join(COMPACT_HISTORY_FILE);
+            let options = create_check_options(&plan)?;
+            tercet_check::compact_directory(&directory.join(HISTORY_DIRECTORY), &compact_path, &options)?;
+        }
         if plan.machine_index == 0 {
             Manifest::load(directory)?.save(&summary_directory)?;
         }

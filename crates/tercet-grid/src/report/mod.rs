@@ -70,7 +70,8 @@ pub fn write_report(directories: &[impl AsRef<Path>], output_directory: &Path) -
     let mut options = create_check_options(&plan)?;
     options.missing_histories = summary_directories.len() < plan.machines.len();
     let check = if plan.is_fleet() {
-        let paths: Vec<_> = summary_directories.iter().map(|directory| directory.join(COMPACT_HISTORY_FILE)).collect();
+        let directories = summary_directories.iter().filter(|&(&machine, _)| plan.has_nodes(machine));
+        let paths: Vec<_> = directories.map(|(_, directory)| directory.join(COMPACT_HISTORY_FILE)).collect();
         tercet_check::check_compacted(&paths, &options)?
     } else {
         options.max_gift_delay = Some(MAX_GIFT_DELAY);
@@ -100,8 +101,8 @@ pub fn export_history(directory: &Path) -> Result<()> {
     Ok(tercet_check::export_directory(&directory.join(HISTORY_DIRECTORY), output)?)
 }
 
-/// Returns the merged summary, and the directory of each summary that it contains.
-fn merge_summaries(plan: &Plan, directories: &[&Path]) -> Result<(Summary, Vec<PathBuf>)> {
+/// Returns the merged summary, and the directory of each summary that it contains, by machine.
+fn merge_summaries(plan: &Plan, directories: &[&Path]) -> Result<(Summary, BTreeMap<usize, PathBuf>)> {
     let mut merged = Summary::default();
     let mut directories_by_machine = BTreeMap::new();
     for &directory in directories {
@@ -122,7 +123,7 @@ fn merge_summaries(plan: &Plan, directories: &[&Path]) -> Result<(Summary, Vec<P
     if !missing.is_empty() {
         merged.void_reasons.push(format!("the outputs of machines {missing:?} are missing"));
     }
-    Ok((merged, directories_by_machine.into_values().collect()))
+    Ok((merged, directories_by_machine))
 }
 
 /// Returns `directory` or its summary subdirectory, whichever contains `file_name`.

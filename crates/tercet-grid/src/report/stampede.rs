@@ -195,15 +195,17 @@ impl<'a> StampedeRun<'a> {
         Some(byte_count as f64 / self.get_blob_bytes()?)
     }
 
-    /// Returns the copies of the blob that the busiest rack received from outside.
+    /// Returns the copies of the blob that the busiest rack, or machine of a fleet without racks, received from outside.
     pub fn count_uplink_copies(&self) -> Option<f64> {
-        let count_foreign_bytes = |&node: &NodeIndex| match self.has_peer_transfers() {
+        let find_group = |node| self.plan.list_location_components(node).next();
+        let count_foreign_bytes = |node| match self.has_peer_transfers() {
             true => self.summary.get_count(Counter::BlobForeignRackBytes(self.index, node)),
-            false if self.plan.get_rack(node) == self.plan.get_rack(self.planned.shard) => 0,
+            false if find_group(node) == find_group(self.planned.shard) => 0,
             false => self.summary.stampede_jobs.get(&(self.index, node)).map_or(0, |job| job.count_bytes()[0]),
         };
-        let byte_counts = self.plan.racks.iter().map(|rack| rack.nodes.iter().map(count_foreign_bytes).sum::<u64>());
-        Some(byte_counts.max()? as f64 / self.get_blob_bytes()?)
+        let recipients = self.planned.recipients.iter();
+        let byte_counts = recipients.filter_map(|&node| Some((find_group(node)?, count_foreign_bytes(node))));
+        Some(byte_counts.into_grouping_map().sum().into_values().max()? as f64 / self.get_blob_bytes()?)
     }
 
     /// A baseline downloads a blob directly.

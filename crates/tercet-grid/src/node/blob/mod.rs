@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rand::Rng;
 use tercet_blob::{BlobConfig, BlobRef, BlobStatistics, Blobs, Misbehavior};
@@ -132,11 +133,12 @@ fn derive_seed(plan: &Plan, stampede: u32) -> u64 {
 }
 
 fn create_config(driver: &Driver) -> Result<BlobConfig> {
-    let location = driver.plan().get_rack(driver.index()).map(|rack| format!("rack{rack}").parse()).transpose()?;
+    let path = driver.plan().list_location_components(driver.index()).join("/");
+    let location = if path.is_empty() { Default::default() } else { path.parse()? };
     let misbehavior = match driver.plan().get_behavior(driver.index()).map(|spec| spec.behavior) {
         Some(Behavior::CorruptRanges) => Some(Misbehavior::CorruptRanges),
         Some(Behavior::ServeNothing) => Some(Misbehavior::ServeNothing),
         _ => None,
     };
-    Ok(BlobConfig { location: location.unwrap_or_default(), misbehavior, ..BlobConfig::default() })
+    Ok(BlobConfig { location, misbehavior, ..BlobConfig::default() })
 }

@@ -123,6 +123,7 @@ impl Context<'_> {
         let bound_link =
             |bytes: [u64; 2], link: &Link, name| Bound::from_rate(bytes[0].max(bytes[1]), link.get_bytes_per_s(), name);
         let (mut shard_bytes, mut rack_bytes, mut recipient_bounds) = ([0; 2], BTreeMap::new(), Vec::new());
+        let mut machine_bytes = BTreeMap::new();
         for (worker, job) in stampede.list_jobs() {
             let bytes = job.count_bytes();
             shard_bytes = add_job_bytes(shard_bytes, bytes);
@@ -130,7 +131,16 @@ impl Context<'_> {
                 let total = rack_bytes.entry(rack).or_default();
                 *total = add_job_bytes(*total, bytes);
             }
-            recipient_bounds.extend(plan.get_link(worker).map(|link| bound_link(bytes, link, "a recipient's link")));
+            // The recipients of one machine share an external link.
+            let link_bytes = if plan.is_fleet() {
+                let total = machine_bytes.entry(plan.get_machine(worker)).or_default();
+                *total = add_job_bytes(*total, bytes);
+                *total
+            } else {
+                bytes
+            };
+            let link = plan.get_link(worker);
+            recipient_bounds.extend(link.map(|link| bound_link(link_bytes, link, "a recipient's link")));
         }
         let rack_bounds =
             rack_bytes.into_iter().map(|(rack, bytes)| bound_link(bytes, &plan.racks[rack].uplink, "a rack's uplink"));
