@@ -120,6 +120,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [independent-check](decisions/testing/independent-check.md) | A second program and checker test the promises without their authors' assumptions. |
 | [kernel-links](decisions/testing/kernel-links.md) | The kernel queues the grid's links, with one `tbf` on an `ifb` device for each direction, and a forwarder only adds delays. `gigabytes` then takes 2.3 cores on plain sockets; with delays, only one of six runs kept up with 2.4 GB/s, on shared cores. |
 | [replicas-in-the-grid](decisions/testing/replicas-in-the-grid.md) | The seed chooses every host, so the grid has no use for a `ReplicaSet`. |
+| [restart-models](decisions/testing/restart-models.md) | Six small models replace one large one. They show that a revocation log must not be purged, and an eviction must not be cut off, by the wall clock: tokens need a sequence number of the log. |
 | [simulation](decisions/testing/simulation.md) | The simulator drives the production state machine, with real cryptography. |
 | [where-the-time-goes](decisions/testing/where-the-time-goes.md) | A worker returns the phases of a job's slowest first call in its reply, so the scheduler's machine holds the whole job and no clocks are compared. At 6,430 processes the recording is lost in the noise of a shared machine, and it adds 30 to 70 KB to a machine's summary. |
 

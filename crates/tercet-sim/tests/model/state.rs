@@ -56,6 +56,8 @@ pub enum Invariant {
     NamedRecipient,
     Revocation,
     DefiniteHandoffError,
+    /// An operation fails without a cause, or never ends.
+    Progress,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]

@@ -8,6 +8,7 @@ struct PromiseGift {
     /// Whether the callee has resolved the promise in place, once its call has returned.
     is_resolved_in_place: Option<bool>,
     has_run_at_callee: bool,
+    has_callee_crashed: bool,
     /// What the recipient has received.
     has_refusal: bool,
     resolution: Option<Resolution>,
@@ -30,6 +31,7 @@ enum Defect {
     ResendWithoutRefusal,
     ResendToThirdHostWithoutRefusal,
     FailWithoutRefusal,
+    RestartCountsAsRefusal,
 }
 
 impl PromiseGift {
@@ -50,10 +52,15 @@ impl Mechanism for PromiseGift {
         }),
         ("callee runs the call", |state, defect| {
             let may_run = state.is_resolved_in_place? || defect == Some(Defect::CalleeRunsUnresolvedCall);
-            set_once(&mut state.has_run_at_callee, may_run && !state.has_refusal)
+            set_once(&mut state.has_run_at_callee, may_run && !state.has_refusal && !state.has_callee_crashed)
         }),
         ("callee refuses the gift", |state, _| {
-            set_once(&mut state.has_refusal, !state.has_run_at_callee || state.is_resolved_in_place == Some(false))
+            let can_refuse = !state.has_run_at_callee || state.is_resolved_in_place == Some(false);
+            set_once(&mut state.has_refusal, can_refuse && !state.has_callee_crashed)
+        }),
+        ("callee crashes, and its successor restores the result", |state, defect| {
+            state.has_refusal |= defect == Some(Defect::RestartCountsAsRefusal);
+            set_once(&mut state.has_callee_crashed, true)
         }),
         ("giver names a third host", |state, _| state.resolve(Resolution::Reference { names_callee: false })),
         ("giver names the callee again", |state, _| state.resolve(Resolution::Reference { names_callee: true })),
@@ -90,5 +97,6 @@ fn call_through_the_gift_of_a_promise_runs_at_most_once() {
         (Defect::ResendWithoutRefusal, Invariant::AtMostOnce),
         (Defect::ResendToThirdHostWithoutRefusal, Invariant::AtMostOnce),
         (Defect::FailWithoutRefusal, Invariant::HonestOutcome),
+        (Defect::RestartCountsAsRefusal, Invariant::HonestOutcome),
     ]);
 }
