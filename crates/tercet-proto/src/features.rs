@@ -14,6 +14,8 @@ bitflags::bitflags! {
         const STREAM_LENGTHS = 1 << 0;
         /// Answers and streams carry the durations that their sender has measured.
         const TIMINGS = 1 << 1;
+        /// The descriptors `Group` and `Sibling`, and the siblings of a `Redeem` frame.
+        const CERTIFICATE_GROUPS = 1 << 11;
         /// The frame `Progress`.
         const CALL_PROGRESS = 1 << 22;
     }

@@ -18,6 +18,8 @@ pub(super) const MAX_SEALED_WORMHOLE_BYTES: usize = MAX_WORMHOLE_BYTES + 10 + TA
 pub(super) const MAX_CERTIFICATE_BYTES: usize = KIB + address::MAX_ADDRESS_BYTES;
 /// The object number in the certificate of an unresolved promise. No object has it.
 pub(super) const PROMISED_OBJECT_NUMBER: u64 = 0;
+/// The charge for an address or a method name, without its text.
+const ELEMENT_BYTES: usize = 32;
 
 /// The right of one named node to obtain one reference, once, before an expiry.
 #[derive(Clone, PartialEq, Eq, derive_more::Debug, derive_more::Display)]
@@ -128,14 +130,18 @@ impl Certificate {
 
     /// Returns the size of the fields of variable length.
     pub(super) fn count_heap_bytes(&self) -> usize {
-        const ELEMENT_BYTES: usize = 32;
         let names = self.addresses.iter().map(|address| match address {
             Address::Name { host, .. } => host.len(),
             Address::Ip(_) => 0,
         });
-        let methods = self.claims.grant.allowed_methods().into_iter().flatten().map(str::len);
-        names.chain(methods).map(|length| ELEMENT_BYTES + length).sum::<usize>() + self.wormhole.len()
+        let address_bytes: usize = names.map(|length| ELEMENT_BYTES + length).sum();
+        address_bytes + count_grant_bytes(&self.claims.grant) + self.wormhole.len()
     }
+}
+
+/// Returns the charge for the method names of `grant`.
+pub(super) fn count_grant_bytes(grant: &Grant) -> usize {
+    grant.allowed_methods().into_iter().flatten().map(|name| ELEMENT_BYTES + name.len()).sum()
 }
 
 impl Wire<'_> for Certificate {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::call_terms::CallTerms;
 use super::certificate::Claims;
+use super::certificate_group::Siblings;
 use super::ids::{CallName, DependencyRelease, PlaceholderNumber, Position, ReferenceNumber, Serial};
 use super::message::{Descriptor, MAX_ENCODED_MESSAGE_BYTES, Message};
 use crate::config::KIB;
@@ -162,9 +163,11 @@ pub(super) struct RedeemFrame {
     pub mac: Secret,
     /// Until the certificate is this old, the host may start calls without an `Accept`.
     pub start_window: Duration,
+    /// Further members of the certificate's group. Each takes the holder's next reference number.
+    pub siblings: Siblings,
 }
 
-wire_struct!(RedeemFrame { reference, claims, mac, start_window });
+wire_struct!(RedeemFrame { reference, claims, mac, start_window, siblings = Siblings::default() });
 
 pub(super) struct CallFrame<'a> {
     pub reference: ReferenceNumber,

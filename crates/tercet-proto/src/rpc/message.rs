@@ -1,6 +1,7 @@
 //! The arguments of a call or its result on the wire, and what they are charged.
 
 use super::certificate::{MAX_CERTIFICATE_BYTES, MAX_SEALED_WORMHOLE_BYTES};
+use super::certificate_group::{CertificateGroup, MAX_SIBLINGS};
 use super::ids::{PlaceholderNumber, ReferenceNumber};
 use crate::config::KIB;
 use crate::error::MAX_ERROR_BYTES;
@@ -39,7 +40,14 @@ impl Message<'_> {
     }
 
     fn is_valid(&self) -> bool {
+        // Each member of a group is charged as one descriptor.
+        let count_unmatched = |descriptor: &Descriptor| match descriptor {
+            Descriptor::Group(own) => own.offsets.len() as isize,
+            Descriptor::Sibling => -1,
+            _ => 0,
+        };
         self.stream_count <= MAX_ATTACHMENTS - self.references.len()
+            && self.references.iter().map(count_unmatched).sum::<isize>() == 0
             && !matches!(self.payload, Payload::Channel { length: ..=MAX_UNSCHEDULED_BYTES })
             && !matches!(self.payload, Payload::Inline(bytes) if bytes.len() > MAX_INLINE_BYTES)
     }
@@ -85,9 +93,28 @@ define_wire_enum! {
         3 => Broken(error: ReferenceError),
         /// The callee hosts the result, which the promise now names.
         4 => Promise,
+        /// Like `Certificate`, with the certificates of later descriptors. The host reads the siblings of a `Redeem`.
+        16 => Group(group: Box<GroupDescriptor>),
+        /// An earlier `Group` has the certificate.
+        17 => Sibling,
         _ => Unknown,
     }
 }
+
+pub(super) struct GroupDescriptor {
+    pub group: CertificateGroup,
+    pub lazy_since: Option<Time>,
+    /// For each sibling, the index of its descriptor minus that of this one.
+    pub offsets: Vec<usize>,
+}
+
+impl GroupDescriptor {
+    fn is_valid(&self) -> bool {
+        self.offsets.len() == self.group.siblings.len() && self.offsets.is_sorted_by(|left, right| left < right)
+    }
+}
+
+wire_struct!(GroupDescriptor { group, lazy_since, offsets <= MAX_SIBLINGS }, Self::is_valid);
 
 /// Returns the credit that a call uses, apart from [`count_descriptor_bytes`]. Caller and host compute the same value.
 pub(super) fn compute_charge(byte_count: usize, reference_count: usize, stream_count: usize) -> usize {
@@ -107,6 +134,7 @@ pub(super) fn count_descriptor_bytes(descriptors: &[Descriptor]) -> usize {
     let count_bytes = |descriptor: &Descriptor| match descriptor {
         Descriptor::Certificate { certificate, .. }
         | Descriptor::Placeholder { certificate: Some(certificate), .. } => certificate.count_heap_bytes(),
+        Descriptor::Group(own) => own.group.count_heap_bytes(),
         Descriptor::Broken(error) => error.encode_to_vec().len(),
         _ => 0,
     };

@@ -17,6 +17,7 @@
 
 mod call_terms;
 mod certificate;
+mod certificate_group;
 mod endpoint;
 mod event;
 mod frame;

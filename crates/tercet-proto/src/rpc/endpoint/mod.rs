@@ -202,7 +202,7 @@ impl Endpoint {
     /// Starts the redemption of a certificate.
     pub fn redeem(&mut self, certificate: Certificate) -> ReferenceId {
         let id = self.0.tables.create_reference(SessionKey::LOOPBACK, State::Promised);
-        self.0.tables.set_certificate(id, Box::new(certificate), None);
+        self.0.tables.set_certificate(id, certificate, None);
         id
     }
 
@@ -220,7 +220,7 @@ impl Endpoint {
         let route = poll_gift(&mut self.0, &gift);
         let result = route.map(|route| route.and_then(|_| issue_certificate(&mut self.0, &gift, recipient, true)));
         self.0.tables.release_gift(gift);
-        result
+        result.map_ok(|new| new.certificate)
     }
 
     /// Fixes the fence of a gift that another partition will send. With a `recipient`, it also computes the certificate,

@@ -99,7 +99,7 @@ impl RequestHandle<'_> {
                 let gifts = message.references.drain(..).map(|gift| self.partition.tables.fence_gift(gift)).collect();
                 // The handler's calls enter the message channel first, so that the wormholes can carry them.
                 self.partition.run_tasks();
-                offers = giving::create_offers(self.partition, self.id.session, gifts);
+                offers = giving::create_offers(self.partition, self.id.session, gifts, true);
             }
         }
         let RequestId { session, call } = self.id;

@@ -1,32 +1,51 @@
 //! A URI or a certificate, which a host exchanges for a reference.
 
+use std::sync::Arc;
+
 use crate::crypto::Tag;
 use crate::handshake::Credential;
 use crate::identity::Incarnation;
 use crate::io::SessionKey;
+use crate::rpc::certificate_group::CertificateGroup;
 use crate::rpc::frame::CredentialIdentifier;
 use crate::rpc::node::{compute_lookup_proof, compute_publication_id};
 use crate::wire::Wire;
-use crate::{Address, Certificate, NodeId, ReferenceError, SessionId, Time, Uri};
+use crate::{Address, Certificate, NodeId, ReferenceError, ReferenceId, SessionId, Time, Uri};
 
 #[derive(Clone)]
 pub(in crate::rpc) enum Capability {
     Uri(Box<Uri>),
-    Certificate(Box<Certificate>),
+    /// A group, and the index of the member.
+    Certificate(Arc<HeldGroup>, u8),
+}
+
+/// A group of certificates at its recipient.
+#[derive(derive_more::Deref)]
+pub(in crate::rpc) struct HeldGroup {
+    #[deref]
+    pub group: CertificateGroup,
+    /// The references that have received its members, so that those are presented together. Empty without siblings.
+    pub references: Vec<ReferenceId>,
+}
+
+impl HeldGroup {
+    pub fn from_certificate(first: Certificate) -> Arc<Self> {
+        Arc::new(Self { group: CertificateGroup { first, siblings: Vec::new() }, references: Vec::new() })
+    }
 }
 
 impl Capability {
     pub fn host(&self) -> NodeId {
         match self {
             Self::Uri(uri) => uri.node_id(),
-            Self::Certificate(certificate) => certificate.object_id().host,
+            Self::Certificate(group, _) => group.first.object_id().host,
         }
     }
 
     pub fn addresses(&self) -> &[Address] {
         match self {
             Self::Uri(uri) => uri.addresses(),
-            Self::Certificate(certificate) => certificate.addresses(),
+            Self::Certificate(group, _) => group.first.addresses(),
         }
     }
 
@@ -34,11 +53,11 @@ impl Capability {
     pub fn describe_origin(&self, holder: NodeId, giver: Option<SessionKey>) -> Origin {
         match self {
             Self::Uri(uri) => Origin::Publication(compute_publication_id(&uri.secret)),
-            Self::Certificate(certificate) => Origin::Certificate {
-                incarnation: certificate.object_id().incarnation,
-                issuer: certificate.claims.issuer,
+            Self::Certificate(group, _) => Origin::Certificate {
+                incarnation: group.first.object_id().incarnation,
+                issuer: group.first.claims.issuer,
                 giver,
-                names_this_node: certificate.recipient() == holder,
+                names_this_node: group.first.recipient() == holder,
             },
         }
     }
@@ -49,9 +68,10 @@ impl Capability {
                 let identifier = CredentialIdentifier::Publication(compute_publication_id(&uri.secret));
                 (identifier, compute_lookup_proof(&uri.secret, holder), Default::default(), Time::MAX)
             }
-            Self::Certificate(certificate) => {
-                let identifier = CredentialIdentifier::Certificate(Box::new(certificate.claims.clone()));
-                (identifier, certificate.mac, certificate.claims.expected_delay, certificate.claims.expiry())
+            Self::Certificate(group, index) => {
+                let shared = &group.first.claims;
+                let (claims, mac) = group.clone_member(usize::from(*index)).expand(shared);
+                (CredentialIdentifier::Certificate(Box::new(claims)), mac, shared.expected_delay, shared.expiry())
             }
         };
         let origin = self.describe_origin(holder, giver);
@@ -81,13 +101,13 @@ pub(in crate::rpc) struct Dial {
 impl Dial {
     /// Returns why the host that has refused this credential would refuse `other` too, if that follows.
     pub fn infer_refusal(&self, other: &Capability, host: Incarnation, host_time: Time) -> Option<ReferenceError> {
-        let (Capability::Certificate(other), Origin::Certificate { incarnation, .. }) = (other, self.origin) else {
+        let (Capability::Certificate(other, _), Origin::Certificate { incarnation, .. }) = (other, self.origin) else {
             return None;
         };
         // Any other incarnation may have started since the refusal.
-        match other.object_id().incarnation {
+        match other.first.object_id().incarnation {
             named if named == host => {
-                (other.claims.expiry() <= host_time).then_some(ReferenceError::CertificateExpired)
+                (other.first.claims.expiry() <= host_time).then_some(ReferenceError::CertificateExpired)
             }
             named => (named == incarnation).then_some(ReferenceError::HostRestarted),
         }

@@ -23,6 +23,14 @@ pub(in crate::rpc) struct FencedGift {
     pub made_at: Time,
 }
 
+/// A certificate at its giver.
+#[derive(Clone)]
+pub(in crate::rpc) struct NewCertificate {
+    pub certificate: Certificate,
+    /// Its host reads the siblings of a `Redeem` frame.
+    pub has_group_support: bool,
+}
+
 /// A gift that another partition of the same node can pass on. Give it to
 /// [`Endpoint::adopt_gift`](crate::Endpoint::adopt_gift) exactly once.
 #[derive(Clone)]
@@ -31,7 +39,7 @@ pub struct ForeignGift {
     pub(in crate::rpc) partition: u8,
     pub(in crate::rpc) gift: FencedGift,
     /// A certificate for the expected recipient, and when it was computed.
-    pub(in crate::rpc) certificate: Option<(Box<Certificate>, Time)>,
+    pub(in crate::rpc) certificate: Option<(Box<NewCertificate>, Time)>,
 }
 
 impl ForeignGift {
@@ -39,14 +47,11 @@ impl ForeignGift {
         Self { partition, gift, certificate: None }
     }
 
-    /// Returns the prepared certificate, at most once, if it can be sent to node `to` now.
-    pub(in crate::rpc) fn take_descriptor(&mut self, to: NodeId, now: Time, has_wormhole: bool) -> Option<Descriptor> {
-        let (mut certificate, issued_at) = self.certificate.take()?;
-        if !has_wormhole {
-            certificate.wormhole = Vec::new();
-        }
-        (certificate.recipient() == to && now < issued_at + certificate.ttl() / PREPARED_AGE_DIVISOR)
-            .then_some(Descriptor::Certificate { certificate, lazy_since: self.gift.gift.is_lazy.then_some(issued_at) })
+    /// Returns the prepared certificate and its `lazy_since`, at most once, if it can be sent to node `to` now.
+    pub(in crate::rpc) fn take_certificate(&mut self, to: NodeId, now: Time) -> Option<(NewCertificate, Option<Time>)> {
+        let (new, issued_at) = self.certificate.take()?;
+        (new.certificate.recipient() == to && now < issued_at + new.certificate.ttl() / PREPARED_AGE_DIVISOR)
+            .then_some((*new, self.gift.gift.is_lazy.then_some(issued_at)))
     }
 }
 

@@ -1,9 +1,11 @@
 //! The changes of a held reference's state, from its creation through its handoff to its removal.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Capability, HolderTimer, Reference, Speculation, State};
+use super::{Capability, HeldGroup, HolderTimer, Reference, Speculation, State};
 use crate::io::SessionKey;
+use crate::rpc::certificate::PROMISED_OBJECT_NUMBER;
 use crate::rpc::ids::Route;
 use crate::rpc::partition::{ImportMessage, SessionMessage, Tables, Task};
 use crate::time::Timer;
@@ -57,11 +59,16 @@ impl Tables {
         }
     }
 
-    /// Starts the redemption of `certificate`. A lazy one waits for its first use, or until its age is half of its TTL.
-    pub fn set_certificate(&mut self, id: ReferenceId, certificate: Box<Certificate>, lazy_age: Option<Duration>) {
-        let (reference, ttl) = (&mut self.references[id], certificate.ttl().min(self.config.certificate_ttl));
-        reference.object = Some(certificate.object_id()).filter(|_| !certificate.claims.names_promise());
-        reference.handoff.capability = Some(Capability::Certificate(certificate));
+    /// Like [`Self::set_member`], for a certificate without siblings.
+    pub fn set_certificate(&mut self, id: ReferenceId, certificate: Certificate, lazy_age: Option<Duration>) {
+        self.set_member(id, HeldGroup::from_certificate(certificate), 0, lazy_age);
+    }
+
+    /// Starts the redemption of member `index`. A lazy one waits for its first use, or until its age is half of its TTL.
+    pub fn set_member(&mut self, id: ReferenceId, group: Arc<HeldGroup>, index: u8, lazy_age: Option<Duration>) {
+        let (reference, ttl) = (&mut self.references[id], group.first.ttl().min(self.config.certificate_ttl));
+        reference.object = Some(group.get_object_id(index.into())).filter(|id| id.number != PROMISED_OBJECT_NUMBER);
+        reference.handoff.capability = Some(Capability::Certificate(group, index));
         if let Some(age) = lazy_age.filter(|_| !reference.is_used) {
             reference.state = State::Lazy;
             self.holder_timers.disarm(&mut reference.timer, HolderTimer::Reference(id));

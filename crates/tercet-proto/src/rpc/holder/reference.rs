@@ -186,6 +186,11 @@ impl Reference {
         Some((self.route.take()?, std::mem::take(&mut self.import)))
     }
 
+    /// Whether it has a capability to present, and a handle or a call.
+    pub fn needs_presentation(&self) -> bool {
+        self.capability().is_some() && (!self.is_unused() || !self.calls.is_empty())
+    }
+
     /// Returns the capability that is to be presented now.
     pub fn capability(&self) -> Option<&Capability> {
         self.handoff.capability.as_ref().filter(|_| matches!(self.state, State::Waiting) && self.route.is_none())

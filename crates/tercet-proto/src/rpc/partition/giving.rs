@@ -2,21 +2,27 @@
 
 use std::task::Poll;
 
+use super::offers::OfferList;
 use super::{HolderMessage, Partition, SessionMessage, routing};
 use crate::io::SessionKey;
 use crate::rpc::frame::ImportFrame;
-use crate::rpc::holder::{DeferredGift, FencedGift, Offer, Recipient, State};
+use crate::rpc::holder::{DeferredGift, FencedGift, NewCertificate, Offer, Recipient, State};
 use crate::rpc::ids::Route;
 use crate::rpc::message::{Descriptor, MAX_WORMHOLES};
 use crate::rpc::node::Rights;
 use crate::rpc::session::{Context, Fork, imports};
-use crate::{Certificate, ForeignGift, NodeId, ReferenceError, ReferenceId};
+use crate::{Features, ForeignGift, NodeId, ReferenceError, ReferenceId};
 
 /// More certificates exceed the initial window, and the recipient can redeem none before it has them all.
 const MAX_SLOW_START_GIFTS: usize = 32;
 
 /// Prepares the gifts of a message that is sent in session `key` now.
-pub(in crate::rpc) fn create_offers(partition: &mut Partition, key: SessionKey, gifts: Vec<FencedGift>) -> Vec<Offer> {
+pub(in crate::rpc) fn create_offers(
+    partition: &mut Partition,
+    key: SessionKey,
+    gifts: Vec<FencedGift>,
+    is_result: bool,
+) -> Vec<Offer> {
     let Some(peer) = partition.sessions.get(key).map(|session| &session.peer).filter(|peer| !peer.is_ended()) else {
         let mut gifts = gifts.into_iter();
         // The first reference of a result can still resolve its promise, if this node hosts it.
@@ -28,8 +34,16 @@ pub(in crate::rpc) fn create_offers(partition: &mut Partition, key: SessionKey, 
     if gifts.len() > MAX_SLOW_START_GIFTS {
         partition.update_link(key, |link| link.skip_slow_start());
     }
-    let gifts = gifts.into_iter().enumerate();
-    gifts.map(|(index, gift)| create_offer(partition, gift, recipient, index < MAX_WORMHOLES)).collect()
+    let has_groups = gifts.len() > 1
+        && partition.update_link(key, |link| link.get_features().contains(Features::CERTIFICATE_GROUPS)) == Some(true);
+    let mut list = OfferList::with_capacity(gifts.len());
+    for (index, gift) in gifts.into_iter().enumerate() {
+        // The first reference of a result may resolve a promise, apart from the others.
+        list.forms_groups = has_groups && !(is_result && index == 0);
+        let offer = create_offer(partition, gift, recipient, index < MAX_WORMHOLES, &mut list);
+        list.offers.push(offer);
+    }
+    list.offers
 }
 
 /// Returns the route of a gift's reference, once that is confirmed and a certificate would have the right date.
@@ -59,7 +73,7 @@ pub(super) fn resolve_deferred_gifts(partition: &mut Partition, id: ReferenceId)
             partition.tables.references[id].deferred_gifts.push(DeferredGift { gift, recipient, placeholder, promise });
             continue;
         } else {
-            create_offer(partition, gift, recipient, true)
+            create_offer(partition, gift, recipient, true, &mut OfferList::default())
         };
         partition.tables.outbox.post(recipient.session, SessionMessage::Resolve(placeholder, Box::new(offer)));
     }
@@ -103,32 +117,42 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
     }
 }
 
+/// Returns the next offer of `list`.
 #[inline(never)]
-fn create_offer(partition: &mut Partition, gift: FencedGift, recipient: Recipient, has_wormhole: bool) -> Offer {
+fn create_offer(
+    partition: &mut Partition,
+    gift: FencedGift,
+    recipient: Recipient,
+    has_wormhole: bool,
+    list: &mut OfferList,
+) -> Offer {
     let (route, tables) = (poll_gift(partition, &gift), &mut partition.tables);
     let (lazy_since, reference) =
         (gift.gift.is_lazy.then_some(tables.now), &mut tables.references[gift.gift.reference]);
     // A host reads its own session in order.
     let is_to_host = |route: Route| tables.outbox.create_address(route.session) == recipient.session;
     let has_wormhole = has_wormhole && !reference.route.is_some_and(is_to_host);
-    let issue = |partition| issue_certificate(partition, &gift, recipient.node_id, has_wormhole).map(Box::new);
+    let issue = |partition| issue_certificate(partition, &gift, recipient.node_id, has_wormhole);
     let descriptor = match (route, &mut reference.state, reference.object) {
-        (_, State::Foreign(foreign), _) => match foreign.take_descriptor(recipient.node_id, tables.now, has_wormhole) {
-            Some(descriptor) => Ok(descriptor),
+        (_, State::Foreign(foreign), _) => match foreign.take_certificate(recipient.node_id, tables.now) {
+            Some((mut new, lazy_since)) => {
+                if !has_wormhole {
+                    new.certificate.wormhole = Vec::new();
+                }
+                Ok(list.describe_certificate(new, lazy_since))
+            }
             None => return Offer::Deferred { gift, promise: None },
         },
         (Poll::Pending, ..) => {
             // The recipient would redeem the certificate of a promise at once.
             let route = reference.route.filter(|_| reference.is_promise() && lazy_since.is_none());
-            let promise = route.and_then(|route| Some((route, issue(partition).ok()?)));
+            let promise = route.and_then(|route| Some((route, Box::new(issue(partition).ok()?.certificate))));
             return Offer::Deferred { gift, promise };
         }
         (Poll::Ready(Ok(Route { session: SessionKey::LOOPBACK, .. })), _, Some(object)) => {
             return Offer::Fork { gift: ForeignGift::new(tables.outbox.partition, gift), object_number: object.number };
         }
-        (Poll::Ready(Ok(_)), ..) => {
-            issue(partition).map(|certificate| Descriptor::Certificate { certificate, lazy_since })
-        }
+        (Poll::Ready(Ok(_)), ..) => issue(partition).map(|new| list.describe_certificate(new, lazy_since)),
         (Poll::Ready(Err(error)), ..) => Err(error),
     };
     partition.tables.release_gift(gift);
@@ -140,7 +164,7 @@ pub(in crate::rpc) fn issue_certificate(
     gift: &FencedGift,
     recipient: NodeId,
     has_wormhole: bool,
-) -> Result<Certificate, ReferenceError> {
+) -> Result<NewCertificate, ReferenceError> {
     let issue = |context: &mut Context| imports::issue_certificate(context, gift, recipient, has_wormhole);
     let certificate = partition.update_context(partition.tables.references[gift.gift.reference].peer, issue);
     certificate.flatten().ok_or(ReferenceError::InvalidCertificate)

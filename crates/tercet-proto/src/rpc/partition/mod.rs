@@ -3,6 +3,7 @@
 mod bulk_methods;
 pub(super) mod giving;
 mod message;
+mod offers;
 mod outbox;
 mod packets;
 mod routing;
@@ -240,13 +241,13 @@ impl Partition {
             );
         } else if is_closed && matches!(reference.state, State::Failing(_)) {
             return self.tables.fail_reference(id, ReferenceError::Session(SessionError::LocalShutdown), Time::MAX);
-        } else if reference.capability().is_some() && (!reference.is_unused() || !reference.calls.is_empty()) {
+        } else if reference.needs_presentation() {
             routing::present_capability(self, id);
         }
         while let Some(key) = self.tables.references[id].route.map(|route| route.session)
             && let Some(gifts) = self.update_context(key, |context| imports::send_calls(context, id)).flatten()
         {
-            let offers = giving::create_offers(self, key, gifts);
+            let offers = giving::create_offers(self, key, gifts, false);
             self.update_session(key, |ActiveSession { exports, context, .. }| {
                 let rights = Rights::default();
                 let descriptors = offers.into_iter().map(|offer| exports.describe(context, offer, &rights)).collect();

@@ -4,6 +4,7 @@ mod backoff;
 mod breaks;
 mod bulk_calls;
 mod cancellation;
+mod certificate_groups;
 mod closed_ports;
 mod deferred_start;
 mod drain;

@@ -118,9 +118,13 @@ fn postpone_the_fallback_dial_only_for_one_of_many_recent_gifts() {
     for (gift_count, expects_dial) in [(1, true), (200, false)] {
         let mut network = Network::new(&Config::default());
         let reference = network.obtain_reference(CALLER, HOST);
-        let certificate = (0..gift_count).map(|_| network.issue_certificate(reference)).collect::<Vec<_>>().pop();
+        for index in 1..gift_count {
+            let other_recipient = NodeId::from_bytes([index; 32]);
+            assert!(network.endpoints[CALLER].issue_certificate(&reference.into(), other_recipient).is_ready());
+        }
+        let certificate = network.issue_certificate(reference);
         let silent_addresses = vec![create_address(9).into()];
-        network.endpoints[CALLEE].redeem(Certificate { addresses: silent_addresses, ..certificate.unwrap() });
+        network.endpoints[CALLEE].redeem(Certificate { addresses: silent_addresses, ..certificate });
         network.run_for(Duration::from_millis(300));
         assert_eq!(network.dial_counts[CALLEE] > 0, expects_dial);
         network.run_for(Duration::from_secs(5));

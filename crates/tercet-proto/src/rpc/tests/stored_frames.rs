@@ -4,11 +4,12 @@ use super::*;
 use crate::identity::Incarnation;
 use crate::packet::{self, Ack, ConnectionSignal, SegmentHeader};
 use crate::rpc::certificate::Claims;
+use crate::rpc::certificate_group::{CertificateGroup, Member, Siblings};
 use crate::rpc::frame::{
     CallUpdate, Frame, IssueHistory, NumberBlock, RedeemFrame, RevokedSerials, encode_with_prefix,
 };
 use crate::rpc::ids::{DependencyRelease, Fence, PlaceholderNumber, RevokerId, Serial};
-use crate::rpc::message::Descriptor;
+use crate::rpc::message::{Descriptor, GroupDescriptor};
 
 /// One line of hexadecimal bytes for each frame of [`encode_rpc_frames`] and then of [`encode_packet_frames`].
 const STORED_FRAMES: &str = include_str!("frames-0.3.0.txt");
@@ -61,7 +62,7 @@ fn list_export_frames() -> Vec<ExportFrame<'static>> {
     let claims = Box::new(create_certificate().claims);
     let mut frames = vec![
         ExportFrame::Lookup { reference: REFERENCE, publication: [1; 16], proof: [2; 32] },
-        ExportFrame::Redeem(RedeemFrame { reference: REFERENCE, claims, mac: [1; 32], start_window: TIMEOUT }),
+        ExportFrame::Redeem(RedeemFrame { reference: REFERENCE, claims, mac: [1; 32], start_window: TIMEOUT, siblings: Default::default() }),
         ExportFrame::Call(call),
         ExportFrame::Skip(CALL),
         ExportFrame::Release { reference: REFERENCE, certificates },
@@ -208,4 +209,19 @@ fn decode_the_stored_frames() {
 #[test]
 fn encode_the_stored_bytes_of_a_report_of_progress() {
     assert_eq!(ImportFrame::Progress(CALL).encode_to_vec(), [110, 0xac, 2, 2]);
+}
+
+#[test]
+fn keep_the_bytes_of_certificate_groups() {
+    let Certificate { claims, mac, .. } = *create_certificate();
+    let siblings = vec![Member::new(claims.clone(), mac)];
+    let group = CertificateGroup { first: *create_certificate(), siblings: siblings.clone() };
+    let group = Box::new(GroupDescriptor { group, lazy_since: Some(create_time(1)), offsets: vec![1] });
+    let message = Message { references: vec![Descriptor::Group(group), Descriptor::Sibling], ..create_message(0) };
+    let (claims, siblings) = (Box::new(claims), Siblings(siblings));
+    let redeem = RedeemFrame { reference: REFERENCE, claims, mac, start_window: TIMEOUT, siblings };
+    let lines = [message.encode_to_vec(), redeem.encode_to_vec()].map(|bytes| data_encoding::HEXLOWER.encode(&bytes));
+    for (line, stored) in lines.iter().zip(include_str!("certificate-groups.txt").split('\n')) {
+        assert!(line.starts_with(stored) && !stored.is_empty(), "{line} does not start with {stored}");
+    }
 }

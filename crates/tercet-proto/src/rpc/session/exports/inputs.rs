@@ -24,10 +24,7 @@ impl Exports {
                     refuse_reference(context, reference, error, true);
                 }
             }
-            ExportFrame::Redeem(frame) => {
-                self.claim_holder_number(frame.reference)?;
-                self.start_redemption(context, frame);
-            }
+            ExportFrame::Redeem(frame) => self.handle_redeem(context, frame)?,
             ExportFrame::Call(ref mut frame) => {
                 frame.promise.map(|number| self.claim_holder_number(number)).transpose()?;
                 admission::receive_call(context, self, frame)?;
@@ -142,7 +139,7 @@ impl Exports {
         Ok(())
     }
 
-    fn claim_holder_number(&mut self, number: ReferenceNumber) -> Result<(), Violation> {
+    pub(super) fn claim_holder_number(&mut self, number: ReferenceNumber) -> Result<(), Violation> {
         let is_new = std::mem::replace(&mut self.last_holder_number, number) < number && !number.is_allocated_by_host();
         if is_new { Ok(()) } else { Err("reference number is not new") }
     }

@@ -1,15 +1,19 @@
 //! A certificate is verified in its recipient's session, and consumed in its giver's.
 
+use std::time::Duration;
+
 use super::{Context, Exports};
+use crate::crypto::Secret;
 use crate::rpc::certificate::Claims;
 use crate::rpc::frame::RedeemFrame;
 use crate::rpc::holder::FencedGift;
-use crate::rpc::ids::ExportAddress;
+use crate::rpc::ids::{ExportAddress, ReferenceNumber};
 use crate::rpc::node::Rights;
 use crate::rpc::partition::{ExportMessage, SessionMessage};
 use crate::rpc::session::export::{Fork, ForkRequest, Parent, Source, refuse_reference};
 use crate::rpc::session::{SessionState, imports};
 use crate::timers::compute_session_timeout;
+use crate::wire::Violation;
 use crate::{Config, LimitError, ReferenceError, Time};
 
 /// An authentic certificate, on its way to the session that issued it.
@@ -21,9 +25,30 @@ pub(in crate::rpc) struct Redemption {
 }
 
 impl Exports {
+    /// Each member of a group succeeds or fails by itself.
     #[inline(never)]
-    pub(super) fn start_redemption(&mut self, context: &mut Context, frame: RedeemFrame) {
-        let RedeemFrame { reference, claims, mac, start_window } = frame;
+    pub(super) fn handle_redeem(&mut self, context: &mut Context, frame: RedeemFrame) -> Result<(), Violation> {
+        let RedeemFrame { mut reference, claims, mac, start_window, siblings } = frame;
+        let shared = (!siblings.0.is_empty()).then(|| (*claims).clone());
+        self.claim_holder_number(reference)?;
+        self.start_redemption(context, reference, (claims, mac), start_window);
+        let Some(shared) = shared else { return Ok(()) };
+        for sibling in siblings.0 {
+            reference.0 = reference.0.wrapping_add(2);
+            self.claim_holder_number(reference)?;
+            let (claims, mac) = sibling.expand(&shared);
+            self.start_redemption(context, reference, (Box::new(claims), mac), start_window);
+        }
+        Ok(())
+    }
+
+    fn start_redemption(
+        &mut self,
+        context: &mut Context,
+        reference: ReferenceNumber,
+        (claims, mac): (Box<Claims>, Secret),
+        start_window: Duration,
+    ) {
         let issuer = match context.tables.node.verify_certificate(context.peer.node_id, &claims, &mac, context.now()) {
             Ok(issuer) => issuer,
             Err(error) => {

@@ -1,24 +1,54 @@
 //! The references that arrive in messages, and the resolution of promises and placeholders.
 
+use std::sync::Arc;
+
 use super::{Context, clear_target, insert_import};
 use crate::rpc::frame::ExportFrame;
-use crate::rpc::holder::{ExecutionBound, Speculation, State};
+use crate::rpc::holder::{ExecutionBound, HeldGroup, Speculation, State};
 use crate::rpc::ids::PlaceholderNumber;
-use crate::rpc::message::{Descriptor, Message};
+use crate::rpc::message::{Descriptor, GroupDescriptor, Message};
 use crate::rpc::partition::{ImportMessage, Task};
 use crate::{ReferenceError, ReferenceId, SessionError, StreamError, Time};
 
 /// Starts the handoffs of a message's references.
 #[inline]
 pub(in crate::rpc) fn receive_references(context: &mut Context, message: &mut Message) -> Vec<ReferenceId> {
-    let receive_reference = |descriptor| {
-        let id = context.tables.create_reference(context.link.key(), State::Promised);
-        apply_descriptor(context, id, descriptor);
-        id
+    if message.references.is_empty() { Vec::new() } else { apply_descriptors(context, &mut message.references) }
+}
+
+#[inline(never)]
+fn apply_descriptors(context: &mut Context, descriptors: &mut Vec<Descriptor>) -> Vec<ReferenceId> {
+    let create_reference = |_| context.tables.create_reference(context.link.key(), State::Promised);
+    let ids = Vec::from_iter(descriptors.iter().map(create_reference));
+    let mut descriptors = descriptors.drain(..);
+    for (index, &id) in ids.iter().enumerate() {
+        match descriptors.next().expect("each ID has a descriptor") {
+            Descriptor::Group(group) => apply_group(context, &ids[index..], descriptors.as_slice(), *group),
+            // Its group has given it a certificate.
+            Descriptor::Sibling if !context.tables.references[id].is_promise() => {}
+            descriptor => apply_descriptor(context, id, descriptor),
+        }
+    }
+    ids
+}
+
+/// Starts the handoffs of a group's members. `ids` starts with the group's own reference, and `later` follows it.
+fn apply_group(context: &mut Context, ids: &[ReferenceId], later: &[Descriptor], descriptor: GroupDescriptor) {
+    let (GroupDescriptor { group, lazy_since, offsets }, tables) = (descriptor, &mut *context.tables);
+    let is_unclaimed = |&offset: &usize| {
+        matches!(later.get(offset.wrapping_sub(1)), Some(Descriptor::Sibling))
+            && tables.references[ids[offset]].is_promise()
     };
-    match message.references.is_empty() {
-        true => Vec::new(),
-        false => message.references.drain(..).map(receive_reference).collect(),
+    if !offsets.iter().all(is_unclaimed) {
+        return apply_descriptor(context, ids[0], Descriptor::Unknown);
+    }
+    let references = std::iter::once(0).chain(offsets).map(|offset| ids[offset]).collect();
+    let group = Arc::new(HeldGroup { group, references });
+    let lazy_age = lazy_since.map(|since| context.link.estimate_peer_time() - since);
+    for (index, &id) in (0..).zip(&group.references) {
+        tables.references[id].clock.record_descriptor(tables.now, true);
+        tables.references[id].giver = Some(context.link.key());
+        tables.set_member(id, group.clone(), index, lazy_age);
     }
 }
 
@@ -101,7 +131,7 @@ fn apply_descriptor(context: &mut Context, id: ReferenceId, descriptor: Descript
     match descriptor {
         Descriptor::Certificate { certificate, lazy_since } => {
             tables.references[id].giver = Some(giver);
-            tables.set_certificate(id, certificate, lazy_since.map(|since| link.estimate_peer_time() - since));
+            tables.set_certificate(id, *certificate, lazy_since.map(|since| link.estimate_peer_time() - since));
         }
         Descriptor::Hosted { reference, object_number }
             if reference.is_allocated_by_host() && imports.entries.get(&reference).is_none() =>
@@ -118,7 +148,7 @@ fn apply_descriptor(context: &mut Context, id: ReferenceId, descriptor: Descript
             reference.handoff.placeholder = Some((giver, number));
             if let Some(certificate) = certificate {
                 (reference.giver, reference.handoff.speculation) = (Some(giver), Some(Speculation::Undecided));
-                tables.set_certificate(id, certificate, None);
+                tables.set_certificate(id, *certificate, None);
             }
         }
         Descriptor::Broken(error) => tables.fail_unrouted(id, error),

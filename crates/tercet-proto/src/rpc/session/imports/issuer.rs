@@ -9,10 +9,10 @@ use super::wormhole::seal_wormhole;
 use crate::lazy_box::LazyBox;
 use crate::rpc::certificate::{Claims, PROMISED_OBJECT_NUMBER};
 use crate::rpc::frame::{ExportFrame, IssueHistory, IssuedCertificates};
-use crate::rpc::holder::FencedGift;
+use crate::rpc::holder::{FencedGift, NewCertificate};
 use crate::rpc::ids::Serial;
 use crate::timers::RateLimiter;
-use crate::{Certificate, NodeId, ReferenceError, RevokerId, Time};
+use crate::{Certificate, Features, NodeId, ReferenceError, RevokerId, Time};
 
 /// What one gift adds to the estimate of the host's delay: a handshake, if a hundred givers do the same.
 const DELAY_PER_GIFT: Duration = Duration::from_millis(20);
@@ -28,6 +28,8 @@ pub(super) struct CertificateIssuer {
     next_checkpoint_expiry: Time,
     /// When the host should have served the recipients of this node's certificates.
     host_idle_at: Time,
+    /// The prefix of the latest recipient's ID, the time of its certificate, and that one's expected delay.
+    latest_estimate: (u64, Time, Duration),
     pub revokers: LazyBox<BTreeSet<RevokerId>>,
     /// The revokers whose `Revoke` frame the host has not confirmed.
     pub pending_revocations: LazyBox<BTreeSet<RevokerId>>,
@@ -41,6 +43,19 @@ pub(super) struct CertificateIssuer {
 }
 
 impl CertificateIssuer {
+    /// Returns how long the host may stay silent. The gifts of one message need one handshake, so they get one estimate.
+    fn estimate_delay(&mut self, recipient: NodeId, now: Time, is_lazy: bool) -> Duration {
+        let delay = match self.latest_estimate {
+            (prefix, issued_at, delay) if (prefix, issued_at) == (recipient.prefix(), now) => delay,
+            _ => (self.host_idle_at - now).min(MAX_EXPECTED_DELAY),
+        };
+        self.latest_estimate = (recipient.prefix(), now, delay);
+        if !is_lazy {
+            self.host_idle_at = now + delay + DELAY_PER_GIFT;
+        }
+        delay
+    }
+
     fn record_certificate(&mut self, claims: &Claims) {
         if self.next_checkpoint_expiry <= claims.expiry() {
             self.next_checkpoint_expiry = claims.expiry() + claims.ttl / IssueHistory::INTERVALS_PER_TTL;
@@ -62,7 +77,7 @@ pub(in crate::rpc) fn issue_certificate(
     fenced @ FencedGift { gift, fence, made_at }: &FencedGift,
     recipient: NodeId,
     has_wormhole: bool,
-) -> Option<Certificate> {
+) -> Option<NewCertificate> {
     let (now, config, info) = (context.now(), &context.tables.config, context.peer.info()?);
     let is_third_node = !context.is_loopback() && recipient != context.peer.node_id;
     let can_redeem = context.imports.hosts_results == Some(true)
@@ -85,13 +100,12 @@ pub(in crate::rpc) fn issue_certificate(
         ttl: config.certificate_ttl.min(info.limits.certificate_ttl),
         grant: gift.grant.clone().lifetime(lifetime.saturating_sub(now - *made_at)),
         revokers: gift.revokers.clone(),
-        expected_delay: (issuer.host_idle_at - now).min(MAX_EXPECTED_DELAY),
+        expected_delay: issuer.estimate_delay(recipient, now, gift.is_lazy),
     };
     issuer.record_certificate(&claims);
     if claims.names_promise() {
         issuer.promise_deadline = now + config.handoff_timeout;
     }
-    issuer.host_idle_at = now + claims.expected_delay + if gift.is_lazy { Duration::ZERO } else { DELAY_PER_GIFT };
     reference.import.certificates.record(claims.expiry());
     let (mac, addresses) = (claims.compute_mac(&info.issuing_key), info.addresses.clone());
     let wormhole_end = if has_wormhole { context.tables.find_wormhole_end(fenced) } else { Default::default() };
@@ -101,7 +115,8 @@ pub(in crate::rpc) fn issue_certificate(
     if context.imports.is_draining {
         report_certificates(context, true);
     }
-    Some(Certificate { claims, mac, addresses, wormhole })
+    let has_group_support = context.link.get_features().contains(Features::CERTIFICATE_GROUPS);
+    Some(NewCertificate { certificate: Certificate { claims, mac, addresses, wormhole }, has_group_support })
 }
 
 /// Records a gift, with the `claims` of its certificate if it has one.

@@ -3,12 +3,15 @@
 //! A giver's calls almost always reach the host before their copy does. So in a new session, a wormhole gets only the
 //! room that the first calls leave in the first datagram of the handshake.
 
+use std::sync::Arc;
+
 use super::{Context, insert_import};
+use crate::rpc::certificate_group::Siblings;
 use crate::rpc::frame::{ExportFrame, RedeemFrame};
-use crate::rpc::holder::{Capability, State};
+use crate::rpc::holder::{Capability, HeldGroup, Reference, State};
 use crate::rpc::ids::{ReferenceNumber, Serial};
 use crate::rpc::node::{compute_lookup_proof, compute_publication_id};
-use crate::{Certificate, HandshakeJob, ReferenceId};
+use crate::{HandshakeJob, ReferenceId};
 
 /// The host may start calls without an `Accept` for this part of the time that a handoff has left. The same time again
 /// allows for an error in the giver's estimate of the host's clock.
@@ -20,41 +23,69 @@ pub(super) type Wormhole = (ReferenceNumber, Serial, Vec<u8>);
 
 /// Asks the host for the reference behind the capability of `id`.
 pub(in crate::rpc) fn present_capability(context: &mut Context, id: ReferenceId) {
-    let is_initiator = context.is_loopback() || context.peer.dial.is_some();
-    let (reference, references) = (context.imports.allocate_number(), &mut context.tables.references);
-    let start_window = (references[id].handoff.deadline - context.tables.now) / START_WINDOW_DIVISOR;
-    let is_open = |&id| matches!(references[id].state, State::Confirmed { is_open: true });
-    // A URI works twice, so its calls must stay out of the first message. And an initiator may close its session
-    // at any time, unless this node holds a reference in it.
-    let capability = match references[id].capability() {
-        Some(Capability::Certificate(_)) if is_initiator || context.imports.entries.values().any(is_open) => {
-            // Once calls are sent, the certificate must not be presented again.
-            references[id].state = State::Unconfirmed { last_start: context.tables.now + 2 * start_window };
-            references[id].handoff.capability.take()
-        }
-        capability => capability.cloned(),
-    };
-    match capability {
+    context.link.extend_handshake();
+    match context.tables.references[id].capability() {
+        // A URI works twice, so its calls must stay out of the first message.
         Some(Capability::Uri(uri)) => {
             let proof = compute_lookup_proof(&uri.secret, context.tables.node.id);
-            let publication = compute_publication_id(&uri.secret);
+            let (reference, publication) = (context.imports.allocate_number(), compute_publication_id(&uri.secret));
             context.send_data(&ExportFrame::Lookup { reference, publication, proof });
+            insert_import(context, id, reference);
         }
-        Some(Capability::Certificate(certificate)) => {
-            let Certificate { claims, mac, wormhole, .. } = *certificate;
-            let (serial, claims) = (claims.serial, Box::new(claims));
-            context.send_data(&ExportFrame::Redeem(RedeemFrame { reference, claims, mac, start_window }));
-            if !wormhole.is_empty() && context.link.is_before_first_message() {
-                context.imports.wormholes.push((reference, serial, wormhole));
-            } else if !wormhole.is_empty() {
-                context.send_data(&ExportFrame::Wormhole { reference, serial, bytes: &wormhole });
-            }
-        }
-        None => return,
+        Some(Capability::Certificate(group, index)) => present_group(context, id, &group.clone(), *index),
+        None => {}
     }
-    context.link.extend_handshake();
-    insert_import(context, id, reference);
     context.link.advance_handshake();
+}
+
+/// Presents member `index` of `group`, which `id` holds, with the other waiting members that have as much time left.
+fn present_group(context: &mut Context, id: ReferenceId, group: &Arc<HeldGroup>, index: u8) {
+    let (now, references) = (context.now(), &context.tables.references);
+    let deadline = references[id].handoff.deadline;
+    let start_window = (deadline - now) / START_WINDOW_DIVISOR;
+    // An initiator may close its session at any time, unless this node holds a reference in it.
+    let is_open = |&id| matches!(references[id].state, State::Confirmed { is_open: true });
+    let sends_calls =
+        context.is_loopback() || context.peer.dial.is_some() || context.imports.entries.values().any(is_open);
+    let mut wormhole_reference = None;
+    let mut import_member = |context: &mut Context, id, index: u8| {
+        let (number, reference) = (context.imports.allocate_number(), &mut context.tables.references[id]);
+        if sends_calls {
+            // Once calls are sent, the certificate must not be presented again.
+            reference.state = State::Unconfirmed { last_start: now + 2 * start_window };
+            reference.handoff.capability = None;
+        }
+        if index == 0 {
+            wormhole_reference = Some(number);
+        }
+        insert_import(context, id, number);
+        (number, group.clone_member(index.into()))
+    };
+    let find_index = |other: &Reference| match other.capability()? {
+        Capability::Certificate(own, index) if Arc::ptr_eq(own, group) => {
+            (other.needs_presentation() && other.handoff.deadline >= deadline).then_some(*index)
+        }
+        _ => None,
+    };
+    let (reference, member) = import_member(context, id, index);
+    let mut siblings = Vec::with_capacity(group.siblings.len());
+    for &other in &group.references {
+        if let Some(index) = context.tables.references.get(other).and_then(find_index) {
+            siblings.push(import_member(context, other, index).1);
+        }
+    }
+    let (claims, mac) = member.expand(&group.first.claims);
+    let frame = RedeemFrame { reference, claims: Box::new(claims), mac, start_window, siblings: Siblings(siblings) };
+    context.send_data(&ExportFrame::Redeem(frame));
+
+    let (serial, bytes) = (group.first.claims.serial, &group.first.wormhole);
+    match wormhole_reference.filter(|_| !bytes.is_empty()) {
+        Some(reference) if context.link.is_before_first_message() => {
+            context.imports.wormholes.push((reference, serial, bytes.clone()))
+        }
+        Some(reference) => context.send_data(&ExportFrame::Wormhole { reference, serial, bytes }),
+        None => {}
+    }
 }
 
 /// Completes the first message, and returns the next step of the handshake.
