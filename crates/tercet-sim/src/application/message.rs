@@ -12,6 +12,9 @@ use crate::random::Random;
 use crate::simulation::World;
 
 const MAX_ATTACHMENTS: usize = 4;
+/// One message in this many has up to `MAX_WIDE_GIFTS` gifts if it has any, so that its certificates form groups.
+const WIDE_MESSAGE_INTERVAL: usize = 16;
+const MAX_WIDE_GIFTS: usize = 10;
 
 #[derive(Clone, Copy)]
 pub enum Role {
@@ -26,9 +29,10 @@ impl Application {
     /// Adds random gifts and streams to `message`. The streams start with [`Application::start_streams`].
     pub(super) fn add_attachments(&mut self, world: &mut World, message: &mut OutgoingMessage, gift_probability: f64) {
         let message_index = parse_message_index(&message.payload);
-        while message.references.len() < MAX_ATTACHMENTS
+        let is_wide = message_index % WIDE_MESSAGE_INTERVAL == WIDE_MESSAGE_INTERVAL - 1;
+        while message.references.len() < if is_wide { MAX_WIDE_GIFTS } else { MAX_ATTACHMENTS }
             && !self.references.is_empty()
-            && world.random.draw_bool(gift_probability)
+            && world.random.draw_bool(if is_wide && !message.references.is_empty() { 0.9 } else { gift_probability })
         {
             let (gift, name) = self.adopt_gift().unwrap_or_else(|| {
                 let (index, name) = (self.choose_reference(world), ReferenceId(world.ledger.allocate_id()));
