@@ -31,7 +31,9 @@ impl Network {
     /// Calls each of `ids` at `CALLEE`, and returns the objects whose handlers start.
     fn call_received(&mut self, ids: &[ReferenceId], method: &'static str) -> Vec<u64> {
         for &id in ids {
-            _ = self.endpoints[CALLEE].reference(id).start_call(OutgoingCall { method: method.into(), ..Default::default() });
+            _ = self.endpoints[CALLEE]
+                .reference(id)
+                .start_call(OutgoingCall { method: method.into(), ..Default::default() });
         }
         self.answer_requests(HOST).iter().map(|request| request.object.0).collect()
     }
@@ -137,7 +139,8 @@ fn start_a_session_with_the_certificate_of_a_sibling() {
 
 #[test]
 fn refuse_only_the_member_that_is_altered_or_repeated() {
-    let alterations: [(fn(&mut [Member]), _); 6] = [
+    type Alteration = fn(&mut [Member]);
+    let alterations: [(Alteration, _); 6] = [
         (|siblings| siblings[0].object_number = siblings[1].object_number, ReferenceError::InvalidCertificate),
         (|siblings| siblings[0].reference = siblings[1].reference, ReferenceError::InvalidCertificate),
         (|siblings| siblings[0].serial.0 += 100, ReferenceError::InvalidCertificate),

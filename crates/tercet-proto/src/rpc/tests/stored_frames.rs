@@ -62,7 +62,13 @@ fn list_export_frames() -> Vec<ExportFrame<'static>> {
     let claims = Box::new(create_certificate().claims);
     let mut frames = vec![
         ExportFrame::Lookup { reference: REFERENCE, publication: [1; 16], proof: [2; 32] },
-        ExportFrame::Redeem(RedeemFrame { reference: REFERENCE, claims, mac: [1; 32], start_window: TIMEOUT, siblings: Default::default() }),
+        ExportFrame::Redeem(RedeemFrame {
+            reference: REFERENCE,
+            claims,
+            mac: [1; 32],
+            start_window: TIMEOUT,
+            siblings: Default::default(),
+        }),
         ExportFrame::Call(call),
         ExportFrame::Skip(CALL),
         ExportFrame::Release { reference: REFERENCE, certificates },
