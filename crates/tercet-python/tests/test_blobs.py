@@ -251,9 +251,12 @@ async def test_interceptors_see_the_calls_of_a_fetch(host: tercet.Node, client: 
     uri, check = host.publish("blob", await host.host_blob(content)), TokenCheck()
     tercet.set_interceptors([check])
     try:
-        with pytest.raises(tercet.NotExecutedError, match="invalid token"):
+        with pytest.raises(tercet.BlobUnavailableError, match="invalid token"):
             await client.fetch_blob(uri).read_all()
-        assert await client.fetch_blob((await client.connect(uri)).with_metadata(token="secret")).read_all() == content
+        assert (
+            await client.fetch_blob((await client.connect(uri)).with_options(metadata={"token": "secret"})).read_all()
+            == content
+        )
         check.sent_token = "secret"
         assert await client.fetch_blob(uri).read_all() == content
     finally:
@@ -263,10 +266,13 @@ async def test_interceptors_see_the_calls_of_a_fetch(host: tercet.Node, client: 
 
 async def test_progress_of_a_fetch_restarts_the_timeout_of_its_handler(host: tercet.Node) -> None:
     class Worker:
+        @tercet.method
         async def install(self, toolchain: tercet.Reference) -> int:
-            return len(await host.fetch_blob(toolchain).read_all())
+            end = time.monotonic() + 2.5
+            while time.monotonic() < end:
+                content = await host.fetch_blob(toolchain).read_all()
+            return len(content)
 
-    # The upload takes about 3 s.
-    async with tercet.Node(config={"call_timeout": "1s", "link_mbit_per_s": 50}) as caller:
+    async with tercet.Node(config={"call_timeout": "1s"}) as caller:
         worker = await caller.connect(host.publish("worker", host.host(Worker())))
         assert await worker.install(toolchain=await caller.host_blob(LARGE_CONTENT)) == len(LARGE_CONTENT)
