@@ -97,8 +97,6 @@ pub enum IoEvent {
     },
     /// Call `poll_record` until it returns `None`.
     Writable(ConnectionId),
-    /// Limit the connection's output to this many bytes a second, or remove the limit. A driver may ignore it.
-    SetPacingRate(ConnectionId, Option<u64>),
     /// Write the remaining records, shut down the write half, read until the end of the stream,
     /// then call `handle_disconnected`.
     Shutdown(ConnectionId),

@@ -130,7 +130,6 @@ impl Partition {
                 let matches = interfaces.filter(|(node, _)| host == format_host_name(*node));
                 self.endpoint().handle_resolved(session, matches.map(|(_, interface)| interface.address).collect());
             }
-            IoEvent::SetPacingRate(..) => {}
             IoEvent::AcceptReady => {
                 self.is_accepting = true;
                 world.timeline.schedule_event(world.timeline.now, Event::WakeNode(self.node));

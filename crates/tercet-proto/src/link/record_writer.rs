@@ -42,12 +42,6 @@ impl RecordSizer {
 }
 
 impl Link {
-    /// Makes the kernel pace the link's output on TCP at `rate` bytes a second. A later connection starts without a limit.
-    #[allow(dead_code)]
-    pub fn set_pacing_rate(&self, transport: &mut Transport, rate: Option<u64>) {
-        self.connection.id().inspect(|&id| transport.pool.set_pacing_rate(id, rate));
-    }
-
     pub(super) fn poll_record(&mut self, transport: &mut Transport) -> Option<Record> {
         let mut record = Record::default();
         let max_bytes = self.connection.activity_mut().record_sizer.finish_write(transport.now);

@@ -57,8 +57,6 @@ pub(super) struct Connection {
     /// A packet that does not come from a session's channels.
     pub pending_packet: Option<Bytes>,
     pub is_writable_signaled: bool,
-    /// In bytes per second.
-    pub pacing_rate: Option<u64>,
     pub timer: Timer,
     pub stage: Stage,
     pub stage_start: Time,
@@ -77,7 +75,6 @@ impl Connection {
             max_round_trip: Duration::MAX,
             pending_packet: None,
             is_writable_signaled: false,
-            pacing_rate: None,
             timer: Timer::default(),
             stage: Stage::Queued,
             stage_start: now,

@@ -269,14 +269,6 @@ impl Pool {
         }
     }
 
-    pub fn set_pacing_rate(&mut self, id: ConnectionId, rate: Option<u64>) {
-        if let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.stage != Stage::Queued)
-            && std::mem::replace(&mut connection.pacing_rate, rate) != rate
-        {
-            self.io_events.push_back(IoEvent::SetPacingRate(id, rate));
-        }
-    }
-
     /// Records that the driver has stopped polling for records.
     pub fn clear_writable(&mut self, id: ConnectionId) {
         self.connections.entry(id).and_modify(|connection| connection.is_writable_signaled = false);

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tercet_proto::{ConnectionId, Record, RecordReader};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::bulk::{Budget, QUANTUM_BYTES};
@@ -26,7 +26,6 @@ thread_local! {
 /// The driver's handle to a connection. Dropping it aborts the connection.
 pub(crate) struct ConnectionState {
     writable: Arc<Notify>,
-    pacing_rate: watch::Sender<Option<u64>>,
     is_shutdown_requested: bool,
     _abort_guard: DropGuard,
 }
@@ -34,10 +33,6 @@ pub(crate) struct ConnectionState {
 impl ConnectionState {
     pub(super) fn wake_writer(&self) {
         self.writable.notify_one();
-    }
-
-    pub(super) fn set_pacing_rate(&self, rate: Option<u64>) {
-        self.pacing_rate.send_replace(rate);
     }
 
     pub(super) fn request_shutdown(&mut self) {
@@ -50,7 +45,6 @@ pub(super) struct Connection {
     shared: Arc<Shared>,
     id: ConnectionId,
     writable: Arc<Notify>,
-    pacing_rate: watch::Receiver<Option<u64>>,
     aborted: CancellationToken,
     is_read_closed: AtomicBool,
 }
@@ -60,15 +54,9 @@ impl Connection {
         let writable = Arc::new(Notify::new());
         let aborted = CancellationToken::new();
         let _abort_guard = aborted.clone().drop_guard();
-        let (rate_sender, pacing_rate) = watch::channel(None);
-        let handle = ConnectionState {
-            writable: writable.clone(),
-            pacing_rate: rate_sender,
-            is_shutdown_requested: false,
-            _abort_guard,
-        };
+        let handle = ConnectionState { writable: writable.clone(), is_shutdown_requested: false, _abort_guard };
         state.connections.insert(id, handle);
-        Self { shared: shared.clone(), id, writable, pacing_rate, aborted, is_read_closed: AtomicBool::new(false) }
+        Self { shared: shared.clone(), id, writable, aborted, is_read_closed: AtomicBool::new(false) }
     }
 
     /// Serves the socket that `connect` returns until it closes or the endpoint aborts it.
@@ -92,22 +80,7 @@ impl Connection {
 
     async fn serve(&self, socket: &dyn StreamSocket, reader: RecordReader) -> io::Result<()> {
         self.shared.update(|state| state.endpoint.connection(self.id).handle_connected());
-        let transfer =
-            async { tokio::try_join!(self.read_records(socket, reader), self.write_records(socket)).map(drop) };
-        tokio::select! {
-            biased;
-            () = self.apply_pacing_rates(socket) => Ok(()),
-            result = transfer => result,
-        }
-    }
-
-    /// A new rate also applies to a write that is waiting. Returns once the connection is aborted.
-    async fn apply_pacing_rates(&self, socket: &dyn StreamSocket) {
-        let mut pacing_rate = self.pacing_rate.clone();
-        while pacing_rate.changed().await.is_ok() {
-            let rate = *pacing_rate.borrow_and_update();
-            socket.set_pacing_rate(rate);
-        }
+        tokio::try_join!(self.read_records(socket, reader), self.write_records(socket)).map(drop)
     }
 
     async fn read_records(&self, socket: &dyn StreamSocket, mut reader: RecordReader) -> io::Result<()> {

@@ -373,7 +373,6 @@ fn handle_io_event(shared: &Arc<Shared>, state: &mut State, event: IoEvent) -> O
             return Some(Box::pin(resolve_host(shared.clone(), session, host, port)));
         }
         IoEvent::Writable(id) => state.connections.get(&id)?.wake_writer(),
-        IoEvent::SetPacingRate(id, rate) => state.connections.get(&id)?.set_pacing_rate(rate),
         IoEvent::Shutdown(id) => state.connections.get_mut(&id)?.request_shutdown(),
         IoEvent::Abort(id) => _ = state.connections.remove(&id),
         IoEvent::AcceptReady => shared.accept_ready.notify_waiters(),

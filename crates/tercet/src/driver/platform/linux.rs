@@ -1,4 +1,4 @@
-//! Operations on sockets that only Linux has.
+//! Operations on UDP sockets that only Linux has.
 
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
@@ -32,15 +32,6 @@ pub(super) fn disable_unused_metadata(socket: &UdpSocket, reports_local_ip: bool
         _ = setsockopt(socket, sockopt::Ipv4PacketInfo, &false);
         _ = setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &false);
     }
-}
-
-#[derive(Clone)]
-struct MaxPacingRate;
-nix::setsockopt_impl!(MaxPacingRate, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, u64, sockopt::SetStruct<u64>);
-
-/// `rate` is in bytes per second.
-pub(super) fn set_pacing_rate(socket: &impl AsFd, rate: Option<u64>) -> io::Result<()> {
-    Ok(setsockopt(socket, MaxPacingRate, &rate.unwrap_or(u64::MAX))?)
 }
 
 /// Makes the kernel deliver each datagram for the port of `socket` to the socket of its partition. This only saves

@@ -136,9 +136,6 @@ pub trait StreamSocket: Send + Sync {
     /// Writes a prefix of `bytes`, and returns its length.
     fn poll_write(&self, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>>;
 
-    /// Limits the output to `rate` bytes a second, or removes the limit. A system without pacing ignores it.
-    fn set_pacing_rate(&self, _rate: Option<u64>) {}
-
     /// Closes the write half.
     fn shutdown(&self) -> io::Result<()>;
 }

@@ -198,11 +198,6 @@ impl StreamSocket for TcpStream {
         }
     }
 
-    #[cfg(target_os = "linux")]
-    fn set_pacing_rate(&self, rate: Option<u64>) {
-        _ = super::linux::set_pacing_rate(self, rate);
-    }
-
     fn shutdown(&self) -> io::Result<()> {
         SockRef::from(self).shutdown(Shutdown::Write)
     }

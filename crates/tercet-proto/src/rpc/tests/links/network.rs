@@ -321,7 +321,6 @@ impl Network {
             IoEvent::Writable(id) => self.sockets[*node.connections.get(&id)?].is_writable = true,
             IoEvent::Shutdown(id) => self.sockets[*node.connections.get(&id)?].is_shutdown_requested = true,
             IoEvent::Abort(id) => self.sockets[node.connections.remove(&id)?].is_write_closed = true,
-            IoEvent::SetPacingRate(..) => {}
             IoEvent::AcceptReady => node.is_accept_blocked = false,
             IoEvent::Resolve { .. } => unreachable!("test nodes have IP addresses"),
         }
