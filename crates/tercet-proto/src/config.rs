@@ -137,6 +137,13 @@ define_config! {
     /// Most partitions of a listening node, each of which serves its share of the peers on one thread at a time. The
     /// node has at most one for each worker thread of its runtime. Default: 16.
     max_partitions: usize = 16, in 1..=64;
+    /// Most TCP connections of one session. It opens another only for concurrent streams that move over 200 MB/s on each,
+    /// and has at most one for each worker thread of either node. Default: 8.
+    max_connections_per_session: usize = 8, in 1..=64;
+    /// For tests and simulations: what each connection of a session must deliver in 40 ms before it opens another.
+    #[doc(hidden)]
+    #[serde(skip)]
+    secondary_threshold_bytes: u64 = 8 << 20;
     /// For tests and simulations: the node neither offers nor uses these features, like an earlier release.
     #[doc(hidden)]
     #[serde(skip)]

@@ -18,6 +18,8 @@ bitflags::bitflags! {
         const CERTIFICATE_GROUPS = 1 << 11;
         /// The frame `Progress`.
         const CALL_PROGRESS = 1 << 22;
+        /// The frame `Secondary`, and packets of the path kind `Secondary`.
+        const SECONDARY_CONNECTIONS = 1 << 16;
     }
 }
 

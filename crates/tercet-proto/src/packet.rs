@@ -54,6 +54,8 @@ define_wire_enum! {
         #[default]
         0 => Datagram,
         1 => Connection,
+        /// A further connection, which carries only streams. Needs `Features::SECONDARY_CONNECTIONS`.
+        2 => Secondary,
     }
 }
 
@@ -115,6 +117,8 @@ define_wire_enum! {
         12 => LinkCount(log2: u8),
         /// The sender schedules its incoming transfers, so new ones must wait for credit. It lasts as `Connection` does.
         14 => Congested,
+        /// Needs `Features::SECONDARY_CONNECTIONS`.
+        16 => Secondary(signal: SecondarySignal),
         _ => Unknown,
     }
 }
@@ -136,6 +140,19 @@ define_wire_enum! {
         3 => DialRequest,
         /// The initiator's latest dial failed.
         4 => DialFailed,
+    }
+}
+
+define_wire_enum! {
+    /// A step in the opening of a secondary connection.
+    #[derive(Clone, Copy)]
+    pub(crate) enum SecondarySignal {
+        /// From the node that has dialled the primary connection, on that one.
+        0 => Request,
+        /// From the node that has accepted the primary connection, on that one.
+        1 => Grant(token: u64),
+        /// The first frame of each node on the new connection.
+        2 => Join(token: u64),
     }
 }
 

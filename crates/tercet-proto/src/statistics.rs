@@ -72,6 +72,8 @@ pub struct Counters {
     pub handshakes_deferred: u64,
     /// Connections closed to free a slot.
     pub connections_evicted: u64,
+    /// Further connections that sessions have opened for fast, concurrent streams.
+    pub secondary_connections: u64,
     /// Sessions ended by their lease.
     pub leases_expired: u64,
     /// Handlers started.

@@ -39,6 +39,10 @@ enum Fault {
     },
     TcpReset,
     TcpCorruption,
+    /// One connection is reset, or silently drops everything in one direction.
+    ConnectionLoss {
+        is_silent: bool,
+    },
     Pause {
         duration: Duration,
     },
@@ -97,6 +101,7 @@ impl Simulation {
                 }
             }
             Fault::TcpReset => world.network.reset_connections(&mut world.timeline, node),
+            Fault::ConnectionLoss { is_silent } => world.network.break_connection(&mut world.timeline, is_silent),
             Fault::TcpCorruption => world.network.corrupt_connections(node),
             Fault::Pause { duration } => {
                 let end = self.extend_fault_period(duration);
@@ -152,6 +157,9 @@ impl Simulation {
         let duration = random.draw_duration(shortest..=3 * lease);
         let is_power_loss = random.draw_bool(0.5);
         match self.world.scenario.profile {
+            profile if self.has_concurrent_streams && profile.has_masked_faults() && random.draw_bool(0.6) => {
+                Fault::ConnectionLoss { is_silent: random.draw_bool(0.5) }
+            }
             Profile::MaskedFaults => {
                 random.choose_item([Fault::TcpReset, Fault::TcpCorruption, Fault::UdpBlock { peer, duration }])
             }

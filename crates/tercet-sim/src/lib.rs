@@ -56,6 +56,16 @@ pub fn run_seed_with_lying_givers(seed: u64) -> Result<Coverage, String> {
     run_simulation(&mut simulation).map(|()| simulation.world.timeline.coverage)
 }
 
+/// Like [`run_seed`], with many streams that open secondary connections, and faults of single connections. Also returns the
+/// trace if `is_traced`.
+pub fn run_seed_with_concurrent_streams(seed: u64, is_traced: bool) -> (String, Result<Coverage, String>) {
+    let mut simulation = Simulation::new(seed, is_traced);
+    simulation.enable_concurrent_streams();
+    let result = run_simulation(&mut simulation);
+    let timeline = simulation.world.timeline;
+    (timeline.trace.unwrap_or_default(), result.map(|()| timeline.coverage))
+}
+
 /// Like [`run_seed`], and also returns a line for each event, packet and fault.
 pub fn trace_seed(seed: u64) -> (String, Result<(), String>) {
     let mut simulation = Simulation::new(seed, true);

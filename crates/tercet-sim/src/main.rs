@@ -31,7 +31,7 @@ enum Command {
         #[arg(long, default_value = "10")]
         max_failures: NonZeroUsize,
         /// Makes givers resolve the gifts of promises falsely.
-        #[arg(long, conflicts_with = "cluster")]
+        #[arg(long, conflicts_with_all = ["cluster", "concurrent_streams"])]
         lying_givers: bool,
         #[command(flatten)]
         workload: Workload,
@@ -52,6 +52,9 @@ struct Workload {
     /// Runs a cluster of complete nodes, instead of a few protocol state machines.
     #[arg(long)]
     cluster: Option<Scenario>,
+    /// Adds many streams that open secondary connections, and faults of single connections.
+    #[arg(long, conflicts_with = "cluster")]
+    concurrent_streams: bool,
     /// The number of workers or clients in the cluster.
     #[arg(long, default_value_t = 200, requires = "cluster", value_parser = clap::value_parser!(u16).range(1..=5000))]
     workers: u16,
@@ -111,8 +114,11 @@ fn main() -> ExitCode {
 fn run_command(command: Command) -> io::Result<(String, BatchReport)> {
     match command {
         Command::Run { seed_count, first_seed, threads, max_failures, lying_givers, workload } => {
-            let run_endpoints =
-                if lying_givers { tercet_sim::run_seed_with_lying_givers } else { tercet_sim::run_seed };
+            let run_endpoints = |seed| match (lying_givers, workload.concurrent_streams) {
+                (true, _) => tercet_sim::run_seed_with_lying_givers(seed),
+                (_, true) => tercet_sim::run_seed_with_concurrent_streams(seed, false).1,
+                _ => tercet_sim::run_seed(seed),
+            };
             let thread_count = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
             let seeds = first_seed..first_seed.saturating_add(seed_count.get());
             let run_seed =
@@ -124,6 +130,10 @@ fn run_command(command: Command) -> io::Result<(String, BatchReport)> {
                 Some(plan) => {
                     let recording = tercet_sim::simulate_plan(&plan);
                     (recording.format_trace(&plan), recording.check(&plan).1)
+                }
+                None if workload.concurrent_streams => {
+                    let (trace, result) = tercet_sim::run_seed_with_concurrent_streams(seed, true);
+                    (trace, result.map(drop))
                 }
                 None => tercet_sim::trace_seed(seed),
             };

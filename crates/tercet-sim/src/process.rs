@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tercet_proto::{Config, Endpoint, Entropy, Features, PartitionMessage, Time, select_partition};
+use tercet_proto::{Config, Counters, Endpoint, Entropy, Features, PartitionMessage, Time, select_partition};
 
 use crate::application::Application;
 use crate::partition::Partition;
@@ -65,9 +65,14 @@ impl Process {
     /// Closes the sockets. After a power loss, a TCP peer learns of it only when it sends.
     pub fn terminate(self, world: &mut World, is_power_loss: bool) {
         world.ledger.terminated_nodes.push(self.node);
-        let counters = self.applications().map(|application| application.endpoint.statistics().counters);
-        *world.timeline.coverage.entry("resumed sessions".to_owned()).or_default() +=
-            counters.map(|counters| counters.handshakes_resumed).sum::<u64>();
+        let counters: Counters =
+            self.applications().map(|application| application.endpoint.statistics().counters).sum();
+        for (name, count) in [
+            ("resumed sessions", counters.handshakes_resumed),
+            ("secondary connections", counters.secondary_connections),
+        ] {
+            *world.timeline.coverage.entry(name.to_owned()).or_default() += count;
+        }
         let interface = &mut world.network.interfaces[self.node];
         (interface.is_running, interface.is_listening) = (false, false);
         let backlog = std::mem::take(&mut interface.backlog);

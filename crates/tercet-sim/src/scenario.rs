@@ -254,6 +254,8 @@ pub struct ProgramSettings {
     pub large_message: f64,
     pub large_reply: f64,
     pub stream: f64,
+    /// The lowest upper bound from which a stream's length is drawn.
+    pub min_stream_limit: usize,
     pub slow_handler: f64,
     pub concurrent_handler: f64,
     /// A cancellation, a short timeout, a failing handler or an aborted stream.
@@ -279,6 +281,7 @@ impl ProgramSettings {
             large_message: random.draw_probability(0.03),
             large_reply: 0.0,
             stream: random.draw_probability(0.05),
+            min_stream_limit: 0,
             slow_handler: random.draw_probability(0.25),
             concurrent_handler: random.draw_probability(0.3),
             deliberate_failure: random.draw_probability(0.04),

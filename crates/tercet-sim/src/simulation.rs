@@ -11,7 +11,7 @@ use crate::lying_giver::CHECKS_DESPITE_LIES;
 use crate::network::{Network, PORT};
 use crate::process::Process;
 use crate::random::Random;
-use crate::scenario::{Impairments, ProgramSettings, Scenario};
+use crate::scenario::{Impairments, Profile, ProgramSettings, Scenario};
 use crate::timeline::{Event, Timeline};
 
 /// A run that exceeds this is a livelock. A typical run has a few thousand steps.
@@ -61,6 +61,7 @@ pub struct Simulation {
     pub processes: Vec<Option<Process>>,
     pub fault_period_end: Duration,
     pub has_lying_givers: bool,
+    pub has_concurrent_streams: bool,
     remaining_faults: usize,
     step_count: usize,
 }
@@ -82,8 +83,24 @@ impl Simulation {
             fault_period_end: Duration::ZERO,
             remaining_faults: scenario.max_faults,
             has_lying_givers: false,
+            has_concurrent_streams: false,
             step_count: 0,
             world: World { scenario, random, timeline, network, ledger: Ledger::default() },
+        }
+    }
+
+    /// Makes streams frequent, and lets a few of their bytes open a secondary connection.
+    pub fn enable_concurrent_streams(&mut self) {
+        let World { scenario, random, .. } = &mut self.world;
+        self.has_concurrent_streams = true;
+        (scenario.program.stream, scenario.program.flood) =
+            (if scenario.profile == Profile::LargeReplies { 0.0 } else { 0.5 }, 0.0);
+        scenario.program.bursts_per_process = scenario.program.bursts_per_process.min(5);
+        scenario.program.min_stream_limit = 400 * crate::content::KIB;
+        scenario.fault_probability /= 8.0;
+        for node in &mut scenario.nodes {
+            node.config.secondary_threshold_bytes = random.choose_item([1, 1, 8192]);
+            node.config.max_connections_per_session = random.choose_item([1, 2, 4, 8, 8, 8, 8, 8]);
         }
     }
 

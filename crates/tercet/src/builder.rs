@@ -171,7 +171,11 @@ impl NodeBuilder {
         let key = key.unwrap_or_else(NodeKey::generate);
         let id = key.id();
         let partition_count = sockets.datagram_sockets.len();
-        let partition_config = Config { max_connections: (max_connections / partition_count).max(1), ..config.clone() };
+        let partition_config = Config {
+            max_connections: (max_connections / partition_count).max(1),
+            max_connections_per_session: config.max_connections_per_session.min(runtime.thread_count),
+            ..config.clone()
+        };
         let entropy = runtime.platform.create_entropy();
         let mut endpoints =
             Endpoint::new_partitioned(key, addresses.clone(), partition_config, entropy, Time::ZERO, partition_count)?;

@@ -34,7 +34,7 @@ pub(super) struct PacketCipher {
     pub send_keys: KeySchedule,
     pub receive_keys: KeySchedule,
     next_number: u64,
-    /// For each `PathKind`, the lowest packet number that is fresh.
+    /// For datagrams and for the primary connection, the lowest packet number that is fresh.
     fresh_numbers: [u64; 2],
 }
 
@@ -69,7 +69,7 @@ impl PacketCipher {
         RecordPacket::Plaintext { key: self.send_keys.rotate_to(number).clone(), number, head, header_length, body }
     }
 
-    /// Records the number of an authentic packet.
+    /// Records the number of an authentic packet, which must not be from a secondary connection.
     pub fn record_number(&mut self, SealedHeader { path, number, .. }: SealedHeader) -> Freshness {
         let expected = self.fresh_numbers[path as usize];
         if number < expected || number == u64::MAX {

@@ -1,9 +1,13 @@
 //! What is in progress on one connection: the control frames that are due, and the detection of a stall.
 
+use std::time::Duration;
+
+use super::Transport;
 use super::record_writer::RecordSizer;
 use crate::Time;
-use crate::packet::BASE_DATAGRAM_BYTES;
-use crate::timers::CONTROL_RETRY_INTERVAL;
+use crate::packet::{BASE_DATAGRAM_BYTES, SecondarySignal};
+use crate::pool::CONNECTION_TIMEOUT;
+use crate::timers::{CONTROL_RETRY_INTERVAL, compute_max_backoff};
 
 pub(super) struct Activity {
     /// A packet must open the connection or answer a ping, even if there is nothing to send.
@@ -11,6 +15,7 @@ pub(super) struct Activity {
     pub is_ping_due: bool,
     pub is_ping_unanswered: bool,
     pub is_ack_request_due: bool,
+    pub secondary_signal: Option<SecondarySignal>,
     /// Stream bytes were written after the latest `ImmediateAck`.
     pub has_new_stream_bytes: bool,
     pub record_sizer: RecordSizer,
@@ -31,6 +36,7 @@ impl Activity {
         is_ping_due: false,
         is_ping_unanswered: false,
         is_ack_request_due: false,
+        secondary_signal: None,
         has_new_stream_bytes: false,
         record_sizer: RecordSizer::INITIAL,
         written_bytes: 0,
@@ -39,6 +45,18 @@ impl Activity {
         is_slow: false,
         partial_packet: None,
     };
+
+    /// Whether a secondary connection has a control frame to send.
+    pub fn has_secondary_frame(&self) -> bool {
+        self.secondary_signal.is_some() || self.is_ack_request_due
+    }
+
+    pub fn update_stall_timer(&mut self, transport: &Transport, awaits_answer: bool, round_trip: Duration) {
+        let max_backoff = compute_max_backoff(transport.config.lease_duration);
+        let timeout = if self.is_slow { 2 * max_backoff } else { CONNECTION_TIMEOUT.min(max_backoff) };
+        self.stall_at =
+            if awaits_answer { self.stall_at.min(transport.now + timeout + 2 * round_trip) } else { Time::MAX };
+    }
 
     pub fn record_packet(&mut self) {
         (self.is_ping_unanswered, self.partial_packet) = (false, None);

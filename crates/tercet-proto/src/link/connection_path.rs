@@ -12,13 +12,13 @@ use std::time::Duration;
 use self::bulk_backoff::BulkBackoff;
 use super::Transport;
 use super::connection_activity::Activity;
+use super::secondary::Secondaries;
+use super::sender::Carrier;
 use crate::io::SessionKey;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::packet::ConnectionSignal;
 use crate::pool::{CONNECTION_TIMEOUT, SlotKind};
-use crate::timers::{
-    CONTROL_RETRY_INTERVAL, DIAL_INTERVAL, Jitter, PROBE_INTERVAL, TIMER_GRANULARITY, compute_max_backoff,
-};
+use crate::timers::{CONTROL_RETRY_INTERVAL, DIAL_INTERVAL, Jitter, PROBE_INTERVAL, TIMER_GRANULARITY};
 use crate::{ConnectionId, Time};
 
 /// What a link requires of its connection.
@@ -83,6 +83,7 @@ struct Slot {
     signal_count: u8,
     #[default(Activity::INITIAL)]
     activity: Activity,
+    secondaries: Secondaries,
 }
 
 impl Empty for Slot {
@@ -99,6 +100,7 @@ impl Empty for Slot {
         signal_at: None,
         signal_count: 0,
         activity: Activity::INITIAL,
+        secondaries: Secondaries::INITIAL,
     };
 }
 
@@ -207,6 +209,7 @@ impl ConnectionPath {
                 self.slot.next_dial_at
             }
             State::Refused(expiry) | State::Granted(expiry) => expiry,
+            State::Validated(_) => self.slot.activity.stall_at.min(self.slot.secondaries.deadline()),
             _ => self.slot.activity.stall_at,
         };
         let deadlines = [self.slot.signal_at, self.slot.bulk_wait_end].into_iter().flatten();
@@ -339,19 +342,30 @@ impl ConnectionPath {
         &mut self.slot.activity
     }
 
+    pub fn get_activity(&mut self, carrier: Carrier) -> &mut Activity {
+        let Slot { secondaries, activity, .. } = &mut *self.slot;
+        carrier.and_then(|id| secondaries.find_activity(id)).unwrap_or(activity)
+    }
+
+    pub fn secondaries(&self) -> &Secondaries {
+        &self.slot.secondaries
+    }
+
+    pub fn secondaries_mut(&mut self) -> &mut Secondaries {
+        &mut self.slot.secondaries
+    }
+
     pub fn has_control_frame(&self) -> bool {
         let activity = &self.slot.activity;
-        activity.is_packet_due || activity.is_ping_due || (activity.is_ack_request_due && self.carries_bulk())
+        activity.is_packet_due
+            || activity.is_ping_due
+            || activity.secondary_signal.is_some()
+            || (activity.is_ack_request_due && self.carries_bulk())
     }
 
     pub fn update_stall_timer(&mut self, transport: &Transport, bytes_in_flight: usize, round_trip: Duration) {
-        if self.carries_bulk() && (bytes_in_flight > 0 || self.slot.activity.is_ping_unanswered) {
-            let (max_backoff, activity) = (compute_max_backoff(transport.config.lease_duration), self.activity_mut());
-            let timeout = if activity.is_slow { 2 * max_backoff } else { CONNECTION_TIMEOUT.min(max_backoff) };
-            activity.stall_at = activity.stall_at.min(transport.now + timeout + 2 * round_trip);
-        } else {
-            self.slot.activity.stall_at = Time::MAX;
-        }
+        let awaits_answer = self.carries_bulk() && (bytes_in_flight > 0 || self.slot.activity.is_ping_unanswered);
+        self.slot.activity.update_stall_timer(transport, awaits_answer, round_trip);
     }
 
     /// Returns the connection if it has stalled. The caller must detach it.

@@ -10,7 +10,7 @@ use super::handle::State;
 use super::poll_queue::Priority;
 use super::{Link, LinkEvent, LinkHandle, Sender, create_connection_limit_error};
 use crate::handshake::{self, Agreement, Credential, Initiator, Outcome, Side};
-use crate::packet::{Header, SealedHeader, Segment, Source};
+use crate::packet::{Header, PathKind, SealedHeader, Segment, Source};
 use crate::wire::{Malformed, Wire};
 use crate::{Address, ConnectionId, HandshakeJob, NodeId, Paths, Record, SessionError, Time, Transmit};
 
@@ -133,6 +133,7 @@ impl LinkHandle<'_> {
         match std::mem::replace(&mut self.link.state, State::Absent) {
             State::Established(mut link) => {
                 link.liveness.set_awaiting(transport, false);
+                link.close_secondaries(transport);
                 link.connection.id().inspect(|&id| transport.pool.close(transport.now, id));
                 transport.transfers.remove_session(transport.now, link.key);
                 transport.reassembly_bytes -= link.receiver.reassembly_bytes();
@@ -198,10 +199,13 @@ impl LinkHandle<'_> {
         }
         // A reader opens packets with the key of its connection's session, so no other session may use it.
         let owner = source.connection.and_then(|id| self.transport.pool.find_session(id));
-        if header.path != source.path() || owner.is_some_and(|owner| owner != self.key) {
+        if (header.path == PathKind::Datagram) != source.connection.is_none()
+            || owner.is_some_and(|owner| owner != self.key)
+        {
             return Err(Malformed);
         }
         let (link, transport) = self.schedule_with_priority(Priority::Response).ok_or(Malformed)?;
+        source.connection.map_or(Ok(()), |id| link.admit_packet(transport, id, header, plaintext))?;
         if link.read_packet(transport, source, header, plaintext, buffer).is_err() {
             self.fail(SessionError::ProtocolViolation("malformed packet".into()));
         }
@@ -218,6 +222,7 @@ impl LinkHandle<'_> {
         if let State::Connecting(pending) = &self.link.state {
             return ControlFlow::Break(pending.0.next_deadline(self.transport.now, self.transport.input_lag));
         }
+        let features = self.link.features;
         let Some((link, transport)) = self.get_mut() else { return ControlFlow::Break(Time::MAX) };
         if let Some(transmit) = link.poll_datagrams(transport, buffer, max_segments) {
             self.transport.scheduled.push_front(self.key);
@@ -226,7 +231,7 @@ impl LinkHandle<'_> {
         let is_flushed = link.sender.messages.backlog().unacknowledged == 0;
         let closed = link.closing.take_if(|closing| is_flushed || closing.1 <= transport.now);
         let Some(reason) = closed.map(|closed| closed.0) else {
-            return ControlFlow::Break(link.finish_poll(transport));
+            return ControlFlow::Break(link.finish_poll(transport, features));
         };
         if let Some((destination, packet)) = link.create_close_packet(transport.now, reason.clone()) {
             self.transport.borrow_handshakes().0.send_final_packet(destination, packet);
@@ -238,7 +243,7 @@ impl LinkHandle<'_> {
     /// Queues an authentic datagram with any packet `number` and `plaintext`, as no correct node does.
     #[cfg(feature = "fuzzing")]
     pub fn inject_packet(&mut self, remote_id: crate::SessionId, number: u64, plaintext: &[u8]) {
-        let header = SealedHeader { session: remote_id, path: crate::packet::PathKind::Datagram, number };
+        let header = SealedHeader { session: remote_id, path: PathKind::Datagram, number };
         if let Some((link, _)) = self.get_mut() {
             let (packet, address) = (link.forge_packet(header, plaintext), link.datagram.peer_address);
             self.transport.borrow_handshakes().0.send_final_packet(Source::datagram(address), packet);
@@ -264,6 +269,8 @@ impl LinkHandle<'_> {
             if is_failed_dial {
                 link.handle_failed_dial(transport, is_refused);
             }
+        } else if let Some((link, transport)) = self.get_mut() {
+            link.detach_secondary(transport, id);
         } else {
             self.update_initiator(|initiator, context| initiator.handle_dial_failure(context, id, is_refused));
         }
@@ -280,7 +287,7 @@ impl LinkHandle<'_> {
     }
 
     pub fn poll_record(&mut self, id: ConnectionId) -> Option<Record> {
-        let (link, transport) = self.get_mut().filter(|(link, _)| link.connection.id() == Some(id))?;
-        link.poll_record(transport).inspect(|_| _ = self.schedule())
+        let (link, transport) = self.get_mut()?;
+        link.poll_record(transport, id).inspect(|_| _ = self.schedule())
     }
 }

@@ -5,8 +5,8 @@
 //! channels, and the receiver discards bytes that it already has, so a change of path does not affect order.
 //!
 //! Each field of a [`Link`] owns one mechanism. `packet_reader` applies a packet to them, `datagram_writer` and
-//! `record_writer` create packets from them, and `path_selection`, `path_changes` and `fallback` choose the path. The channels
-//! hold all unacknowledged bytes, so losing a path loses nothing.
+//! `record_writer` create packets from them, and `path_selection`, `path_changes` and `fallback` choose the path. Fast streams
+//! spread over `secondary` connections. The channels hold all unacknowledged bytes, so losing a path loses nothing.
 
 mod acks;
 mod cipher;
@@ -30,6 +30,7 @@ mod record_writer;
 mod recovery;
 mod reordering;
 mod round_trip;
+mod secondary;
 mod segmentation;
 mod send_channel;
 mod sender;
@@ -69,8 +70,8 @@ use crate::timers::{INITIAL_TIMEOUT, MIN_ACKNOWLEDGEMENT_WAIT, PROBE_INTERVAL};
 use crate::transfer::{Direction, MIN_BULK_BYTES};
 use crate::wire::Wire;
 use crate::{
-    Address, DatagramError, Limit, LimitError, NodeId, Paths, PeerDescription, PeerStatistics, SessionError, Time,
-    log_limited, timers,
+    Address, DatagramError, Features, Limit, LimitError, NodeId, Paths, PeerDescription, PeerStatistics, SessionError,
+    Time, log_limited, timers,
 };
 
 pub(crate) struct Link {
@@ -260,6 +261,7 @@ impl Link {
         let has_stream_data = self.sender.has_stream_data() && !self.avoids_connection();
         let activity = self.connection.activity_mut();
         activity.is_ack_request_due |= activity.has_new_stream_bytes || has_stream_data;
+        self.request_secondary_acks();
     }
 
     /// Seals a packet with any `header` and `plaintext`, as no correct node does.
@@ -345,16 +347,19 @@ impl Link {
             transport.pool.abort(id);
             self.detach_connection(transport);
         }
+        self.abort_stalled_secondaries(transport);
     }
 
     /// Reports changes and starts timers after the last datagram of a poll. Returns the earliest deadline.
-    pub fn finish_poll(&mut self, transport: &mut Transport) -> Time {
+    pub fn finish_poll(&mut self, transport: &mut Transport, features: Features) -> Time {
         let (now, backlog, round_trip) = (transport.now, self.sender.backlog(), self.min_round_trip());
         if let Some(id) = self.connection.id() {
             let is_idle = self.is_idle() && backlog.unacknowledged == 0 && self.is_confirmed();
             let has_datagrams = self.datagram.is_proven() && self.silence.is_none();
             transport.pool.record_session_state(id, is_idle, has_datagrams, round_trip);
-            self.connection.update_stall_timer(transport, backlog.on_connection(), round_trip);
+            self.request_secondary(transport, features);
+            self.update_secondaries(transport);
+            self.connection.update_stall_timer(transport, self.sender.count_primary_bytes(), round_trip);
             if self.has_record(now) {
                 transport.pool.signal_writable(id);
             }

@@ -26,7 +26,12 @@ impl Link {
         buffer: Option<&Bytes>,
     ) -> Result<(), Malformed> {
         let length = plaintext.len() + SealedHeader::MIN_OVERHEAD_BYTES;
-        let (timestamp, freshness) = (Timestamp::decode(&mut plaintext)?, self.cipher.record_number(header));
+        let timestamp = Timestamp::decode(&mut plaintext)?;
+        let freshness = match header.path {
+            PathKind::Secondary => self.connection.secondaries_mut().record_number(source.connection, header.number),
+            _ => self.cipher.record_number(header),
+        };
+        let header = SealedHeader { path: source.path(), ..header };
         let is_fresh = freshness != Freshness::Stale;
         self.bytes_received += length as u64;
         if freshness == Freshness::FreshAfterLoss && self.connection.is_absent() {
@@ -134,7 +139,7 @@ impl Link {
     }
 
     fn handle_ack(&mut self, transport: &mut Transport, path: PathKind, ack: &Ack) {
-        let before = self.sender.backlog();
+        let (before, carrier) = (self.sender.backlog(), self.sender.find_carrier(ack.channel));
         let is_loss = self.sender.acknowledge(ack);
         let after = self.sender.backlog();
         if is_loss {
@@ -157,7 +162,7 @@ impl Link {
             transport.transfers[Direction::Outgoing].record_loss(transport.now, self.key, ack.gap);
         }
         if after.on_connection() < before.on_connection() {
-            self.connection.activity_mut().record_progress(after.unacknowledged == 0);
+            self.connection.get_activity(carrier).record_progress(after.unacknowledged == 0);
         }
         if after.unacknowledged < before.unacknowledged {
             self.recovery.reset_backoff();
@@ -207,6 +212,7 @@ impl Link {
             Frame::Congested => self.is_peer_congested = true,
             Frame::ImmediateAck => self.acks.is_urgent = true,
             Frame::Connection(signal) => self.connection.set_peer_signal(Some(signal)),
+            Frame::Secondary(signal) => self.handle_secondary_signal(transport, signal),
             Frame::KeepAlive => {
                 let spread = compute_spread(transport, self.datagram.peer_link_count_log2);
                 self.liveness.set_keep_alive_interval(Some(4 * spread));

@@ -12,6 +12,7 @@ use crate::{ConnectionId, PeerDescription, log_limited};
 impl Link {
     /// Forgets the link's connection. Its unacknowledged bytes are sent again on the next path.
     pub(super) fn detach_connection(&mut self, transport: &mut Transport) {
+        self.close_secondaries(transport);
         self.connection.record_close(transport, self.sender.backlog().on_connection());
         self.connection.detach(transport, self.min_round_trip());
         self.connection.rotate_address(&self.datagram.alternatives);
@@ -54,6 +55,7 @@ impl Link {
             self.connection.record_datagram();
         }
         match (source.connection, previous_address) {
+            (Some(id), _) if self.connection.secondaries().contains(id) => {}
             (Some(id), _) => {
                 self.attach_connection(transport, id, source.address);
                 if self.connection.is_validated() && self.silence.is_some() {

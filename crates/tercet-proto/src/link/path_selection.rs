@@ -78,14 +78,12 @@ impl Link {
     }
 
     pub(super) fn take_connection_segment(&mut self, max_length: usize) -> Option<SegmentHeader> {
-        let segment = match (self.has_connection_messages(), self.sends_bulk_on_connection()) {
+        match (self.has_connection_messages(), self.sends_bulk_on_connection()) {
             (true, true) => self.sender.take_shared_segment(PathKind::Connection, max_length),
             (true, false) => self.sender.take_message_segment(PathKind::Connection, max_length),
             (false, true) => self.sender.take_stream_segment(PathKind::Connection, max_length),
             (false, false) => None,
-        }?;
-        self.connection.activity_mut().has_new_stream_bytes |= segment.channel != ChannelId::MESSAGES;
-        Some(segment)
+        }
     }
 
     #[inline]

@@ -1,4 +1,4 @@
-//! Chooses the frames of the packets on a link's connection.
+//! Chooses the frames of the packets on a link's connections.
 
 use std::mem::take;
 use std::time::Duration;
@@ -6,12 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::send_channel::MIN_SHARED_BYTES;
+use super::sender::Carrier;
 use super::{Link, LinkEvent, Transport};
-use crate::Time;
 use crate::config::KIB;
-use crate::packet::{Frame, MAX_FRAME_HEADER_BYTES, PathKind};
+use crate::packet::{ChannelId, Frame, MAX_FRAME_HEADER_BYTES, PathKind};
 use crate::record::{MAX_CONTROL_BYTES, MAX_RECORD_DATA_BYTES, Record, RecordPacket};
 use crate::wire::Wire;
+use crate::{ConnectionId, Time};
 
 /// A smaller segment is copied into its record packet; a larger one is encrypted from its buffer.
 const MIN_BODY_BYTES: usize = 4 * KIB;
@@ -42,21 +43,24 @@ impl RecordSizer {
 }
 
 impl Link {
-    pub(super) fn poll_record(&mut self, transport: &mut Transport) -> Option<Record> {
+    /// Returns the next packets of connection `id`, if that belongs to the link.
+    pub(super) fn poll_record(&mut self, transport: &mut Transport, id: ConnectionId) -> Option<Record> {
+        let carrier = self.connection.secondaries().contains(id).then_some(id);
+        (carrier.is_some() || self.connection.id() == Some(id)).then_some(())?;
+        self.balance_streams();
         let mut record = Record::default();
-        let max_bytes = self.connection.activity_mut().record_sizer.finish_write(transport.now);
-        while self.has_record(transport.now) && record.len() + MIN_BODY_BYTES < max_bytes {
-            // The first packet of a connection must be small enough to pass unauthenticated.
-            let is_control_packet = take(&mut self.connection.activity_mut().is_packet_due);
-            if is_control_packet {
-                // The previous path may have lost acknowledgements.
-                self.receiver.repeat_acks();
-                self.acks.is_urgent = true;
-                if !self.is_confirmed() {
-                    record.push(RecordPacket::Encoded(self.response().to_vec().into()));
+        let max_bytes = self.connection.get_activity(carrier).record_sizer.finish_write(transport.now);
+        while record.len() + MIN_BODY_BYTES < max_bytes {
+            match carrier {
+                None if self.has_record(transport.now) => self.push_primary_packet(transport, &mut record, max_bytes),
+                Some(id)
+                    if self.connection.get_activity(carrier).has_secondary_frame()
+                        || self.sender.has_secondary_data(id) =>
+                {
+                    record.push(self.create_record_packet(transport, carrier, max_bytes))
                 }
+                _ => break,
             }
-            record.push(self.create_record_packet(transport, if is_control_packet { 0 } else { max_bytes }));
         }
         if record.len() == 0 {
             return None;
@@ -64,26 +68,54 @@ impl Link {
         if self.sender.has_streams() {
             transport.emit(LinkEvent::BacklogReduced);
         }
-        self.connection.activity_mut().record_sizer.write = Some((transport.now, record.len()));
-        self.connection.activity_mut().written_bytes += record.len() as u64;
+        if carrier.is_some() {
+            self.record_secondary_traffic(transport);
+        }
+        let activity = self.connection.get_activity(carrier);
+        activity.record_sizer.write = Some((transport.now, record.len()));
+        activity.written_bytes += record.len() as u64;
         self.bytes_sent += record.len() as u64;
         Some(record)
     }
 
-    fn create_record_packet(&mut self, transport: &Transport, mut capacity: usize) -> RecordPacket {
+    fn push_primary_packet(&mut self, transport: &Transport, record: &mut Record, max_bytes: usize) {
+        // The first packet of a connection must be small enough to pass unauthenticated.
+        let is_control_packet = take(&mut self.connection.activity_mut().is_packet_due);
+        if is_control_packet {
+            // The previous path may have lost acknowledgements.
+            self.receiver.repeat_acks();
+            self.acks.is_urgent = true;
+            if !self.is_confirmed() {
+                record.push(RecordPacket::Encoded(self.response().to_vec().into()));
+            }
+        }
+        record.push(self.create_record_packet(transport, None, if is_control_packet { 0 } else { max_bytes }));
+    }
+
+    fn create_record_packet(&mut self, transport: &Transport, carrier: Carrier, mut capacity: usize) -> RecordPacket {
         let (mut head, mut body) = (Vec::with_capacity(256), Bytes::new());
-        let packet = self.begin_packet(transport.now, PathKind::Connection, &mut head);
-        let activity = self.connection.activity_mut();
+        let path = if carrier.is_some() { PathKind::Secondary } else { PathKind::Connection };
+        let packet = self.begin_packet(transport.now, path, &mut head);
+        let activity = self.connection.get_activity(carrier);
+        if let Some(signal) = activity.secondary_signal.take() {
+            Frame::Secondary(signal).encode(&mut head);
+        }
         if take(&mut activity.is_ping_due) {
             activity.is_ping_unanswered = true;
             Frame::Ping(0).encode(&mut head);
         }
-        self.write_ack_request(&mut head);
-        self.write_acks(transport, &mut head, MAX_CONTROL_BYTES / 2);
+        self.write_ack_request(carrier, &mut head);
+        if carrier.is_none() {
+            self.write_acks(transport, &mut head, MAX_CONTROL_BYTES / 2);
+        }
         while capacity > 0
-            && let Some(segment) = self.take_connection_segment(capacity)
+            && let Some(segment) = match carrier {
+                None => self.take_connection_segment(capacity),
+                Some(id) => self.sender.take_secondary_segment(id, capacity),
+            }
         {
-            self.write_ack_request(&mut head);
+            self.connection.get_activity(carrier).has_new_stream_bytes |= segment.channel != ChannelId::MESSAGES;
+            self.write_ack_request(carrier, &mut head);
             Frame::Data(segment).encode(&mut head);
             if segment.length >= MIN_BODY_BYTES {
                 body = self.sender.read_shared(segment);
@@ -96,9 +128,12 @@ impl Link {
     }
 
     /// The request accompanies the last stream bytes.
-    fn write_ack_request(&mut self, head: &mut Vec<u8>) {
-        let has_stream_data = self.sender.has_stream_data() && !self.avoids_connection();
-        let activity = self.connection.activity_mut();
+    fn write_ack_request(&mut self, carrier: Carrier, head: &mut Vec<u8>) {
+        let has_stream_data = match carrier {
+            None => self.sender.has_stream_data() && !self.avoids_connection(),
+            Some(id) => self.sender.has_secondary_data(id),
+        };
+        let activity = self.connection.get_activity(carrier);
         if !has_stream_data && take(&mut activity.is_ack_request_due) {
             activity.has_new_stream_bytes = false;
             Frame::ImmediateAck.encode(head);
@@ -110,7 +145,6 @@ impl Link {
 mod tests {
     use super::*;
     use crate::link::Sender;
-    use crate::packet::ChannelId;
 
     #[test]
     fn size_records_by_the_rate_of_their_connection() {

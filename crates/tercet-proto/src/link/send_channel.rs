@@ -126,7 +126,7 @@ impl SendChannel {
     /// are only in datagrams, so that what it carries never has a gap.
     pub(super) fn take(&mut self, channel: ChannelId, path: PathKind, max_length: usize) -> Option<SegmentHeader> {
         let range = match path {
-            PathKind::Connection => self.reliable..self.end,
+            PathKind::Connection | PathKind::Secondary => self.reliable..self.end,
             PathKind::Datagram if self.repair.is_empty() => self.sent..self.end,
             PathKind::Datagram => self.repair.clone(),
         };
@@ -139,7 +139,7 @@ impl SendChannel {
         let end = range.start + length as u64;
         self.sent = self.sent.max(end);
         self.repair.start = self.repair.start.max(end);
-        if path == PathKind::Connection {
+        if path != PathKind::Datagram {
             self.reliable = end;
         }
         Some(SegmentHeader { length, ..header })
@@ -170,7 +170,7 @@ impl SendChannel {
 
     /// Marks the bytes that are in flight on `path` as unsent.
     pub(super) fn rewind(&mut self, path: PathKind) {
-        if path == PathKind::Connection {
+        if path != PathKind::Datagram {
             if self.reliable == self.acknowledged {
                 return;
             }

@@ -1,17 +1,21 @@
 //! The outgoing channels of a session: mostly messages, then mostly the oldest payload, and the rest in round-robin order.
 
+mod carriers;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 
+pub(super) use self::carriers::Carrier;
+use self::carriers::SecondaryQueue;
 use super::recovery::Retransmission;
 use super::send_channel::{Backlog, SendChannel};
-use crate::Time;
 use crate::config::KIB;
 use crate::deficit::Deficit;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::packet::{Ack, ChannelId, PathKind, SegmentHeader};
+use crate::{ConnectionId, Time};
 
 /// A message backlog of this size is bulk data, which asks for a connection. Messages use an open one from half of it.
 pub(super) const BULK_BYTES: usize = 64 * KIB;
@@ -24,12 +28,17 @@ pub(crate) struct Sender {
     streams: LazyBox<Streams>,
 }
 
+type Schedule = BTreeSet<(u64, ChannelId)>;
+
 /// What a link needs only for streams and bulk messages.
 #[derive(Default)]
 struct Streams {
     channels: BTreeMap<ChannelId, Box<Stream>>,
-    /// The streams with data to send, by `Stream::compute_rank`.
-    schedule: BTreeSet<(u64, ChannelId)>,
+    /// The streams with data to send in datagrams or on the primary connection, by `Stream::compute_rank`.
+    schedule: Schedule,
+    secondaries: BTreeMap<ConnectionId, SecondaryQueue>,
+    /// See `Stream::is_active`.
+    active_count: usize,
     last_turn: u64,
     /// The payloads among them, and how many consecutive segments were taken out of turn.
     payloads: BTreeSet<ChannelId>,
@@ -52,6 +61,8 @@ impl Empty for Streams {
     const EMPTY: &'static Self = &Self {
         channels: BTreeMap::new(),
         schedule: BTreeSet::new(),
+        secondaries: BTreeMap::new(),
+        active_count: 0,
         last_turn: 0,
         payloads: BTreeSet::new(),
         payload_turn_count: 0,
@@ -74,12 +85,21 @@ struct Stream {
     /// The message offset by which it was announced.
     announcement_end: u64,
     stall: StallDetector,
+    /// The connection for its next bytes, which wait until `carrier` has delivered the earlier ones.
+    destination: Carrier,
+    carrier: Carrier,
 }
 
 impl Stream {
+    /// Whether it has bytes to deliver, and may use any connection.
+    fn is_active(&self) -> bool {
+        !self.is_payload && self.channel.acknowledged() < self.channel.end()
+    }
+
     /// Returns `None` if there is nothing to send. Repairs come first, since lost bytes may fill the window.
     fn compute_rank(&self) -> Option<u64> {
-        self.channel.has_data().then(|| if self.channel.has_repair() { 0 } else { self.turn })
+        (self.channel.has_data() && self.carrier == self.destination)
+            .then(|| if self.channel.has_repair() { 0 } else { self.turn })
     }
 }
 
@@ -156,6 +176,7 @@ impl Sender {
         !self.streams.channels.is_empty()
     }
 
+    /// Omits the streams of secondary connections.
     pub(super) fn has_stream_data(&self) -> bool {
         !self.streams.schedule.is_empty()
     }
@@ -198,7 +219,7 @@ impl Sender {
     /// Takes a segment for a path that messages and streams share. Messages go first, unless it is the turn of the streams.
     pub(super) fn take_shared_segment(&mut self, path: PathKind, max_length: usize) -> Option<SegmentHeader> {
         let sent_messages = match path {
-            PathKind::Connection => self.messages.reliable(),
+            PathKind::Connection | PathKind::Secondary => self.messages.reliable(),
             PathKind::Datagram => self.messages.end() - self.messages.backlog().unsent as u64,
         };
         if let Some(due_bytes) = self.streams.deficit.find_due_bytes().filter(|_| !self.messages.has_repair())
@@ -300,7 +321,14 @@ impl Streams {
     fn update<T>(&mut self, channel: ChannelId, ends_turn: bool, change: impl FnOnce(&mut Stream) -> T) -> Option<T> {
         let stream = self.channels.get_mut(&channel)?;
         let (before, previous_rank) = (stream.channel.backlog(), stream.compute_rank());
+        let (was_active, previous_destination) = (stream.is_active(), stream.destination);
+        carriers::update_loads(&mut self.secondaries, stream, std::ops::Sub::sub);
         let output = change(stream);
+        if stream.channel.backlog().on_connection() == 0 {
+            stream.carrier = stream.destination;
+        }
+        carriers::update_loads(&mut self.secondaries, stream, std::ops::Add::add);
+        self.active_count = self.active_count + usize::from(stream.is_active()) - usize::from(was_active);
         // Spare capacity is not charged, and a session can have thousands of streams.
         stream.channel.free_empty_tail();
         self.backlog = self.backlog + stream.channel.backlog() - before;
@@ -308,15 +336,20 @@ impl Streams {
             self.last_turn += 1;
             stream.turn = self.last_turn;
         }
-        if stream.compute_rank() != previous_rank {
-            previous_rank.map(|rank| self.schedule.remove(&(rank, channel)));
-            self.schedule.extend(stream.compute_rank().map(|rank| (rank, channel)));
-        }
         if stream.is_payload && stream.channel.has_data() {
             self.payloads.insert(channel);
         } else {
             self.payloads.remove(&channel);
         }
+        let (rank, destination) = (stream.compute_rank(), stream.destination);
+        if (rank, destination) != (previous_rank, previous_destination) {
+            previous_rank.map(|rank| self.get_schedule(previous_destination).remove(&(rank, channel)));
+            self.get_schedule(destination).extend(rank.map(|rank| (rank, channel)));
+        }
         Some(output)
+    }
+
+    fn get_schedule(&mut self, carrier: Carrier) -> &mut Schedule {
+        carrier.map_or(&mut self.schedule, |id| &mut self.secondaries.entry(id).or_default().schedule)
     }
 }

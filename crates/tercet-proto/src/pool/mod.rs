@@ -33,6 +33,8 @@ const SMALL_POOL_SIZE: usize = 64;
 /// A node that has more connections of one kind closes the idle ones for bulk data. It grants slots for twice as many, and
 /// has at most this many unused grants, so that dials arrive no faster than it accepts them.
 const RETAINED_CONNECTIONS: usize = 128;
+/// Secondary connections take at most an eighth of the limit, and none of its second half.
+const SECONDARY_SHARE_DIVISOR: usize = 8;
 /// The dials that peers can request in a `PROBE_INTERVAL`. One peer needs one for each of its partitions.
 const MAX_DIAL_BACKS: usize = 256;
 const MAX_DIAL_BACKS_PER_ADDRESS: usize = 16;
@@ -47,6 +49,7 @@ pub(crate) struct Pool {
     grants: VecDeque<Time>,
     /// The connections that were accepted while a grant was unused, except those of sessions without datagrams.
     granted_connections: BTreeSet<ConnectionId>,
+    secondary_connections: BTreeSet<ConnectionId>,
     /// The dials that peers have requested in the latest `PROBE_INTERVAL`.
     dial_backs: Vec<(Time, SocketAddr)>,
     next_id: u64,
@@ -128,6 +131,17 @@ impl Pool {
             && self.grants.len() + self.granted_connections.len() < 2 * RETAINED_CONNECTIONS / divisor;
         self.grants.extend(has_slot.then_some(now + TIME_SLICE));
         has_slot
+    }
+
+    /// Whether a session that has a connection may open another.
+    pub fn has_secondary_slot(&self) -> bool {
+        self.secondary_connections.len() < (self.limit() / SECONDARY_SHARE_DIVISOR).min(SMALL_POOL_SIZE)
+            && self.connections.len() < self.limit() / 2
+    }
+
+    pub fn mark_secondary(&mut self, id: ConnectionId) {
+        self.granted_connections.remove(&id);
+        self.secondary_connections.insert(id);
     }
 
     /// A `BulkDial` must have a slot. A `FallbackDial` waits for one.
@@ -305,6 +319,7 @@ impl Pool {
         let mut connection = self.connections.remove(&id)?;
         self.timers.disarm(&mut connection.timer, id);
         self.granted_connections.remove(&id);
+        self.secondary_connections.remove(&id);
         if !self.queued_dials.remove(id) {
             self.slots.used_counts[connection.kind as usize] -= 1;
         }

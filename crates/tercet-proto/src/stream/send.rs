@@ -306,7 +306,10 @@ impl Senders {
         // A read can stay pending for ever, so its buffer only makes later reads smaller.
         let Usage { buffered, expected, .. } = self.usage();
         let claimed = expected - buffered;
-        if held.unsent + claimed >= READ_AHEAD_BYTES || context.link.is_suspect() {
+        // Each connection has its own read-ahead, so that a slow one does not starve the others.
+        let shortest_queue = context.link.sender().and_then(|sender| sender.find_shortest_queue());
+        let (connection_count, unsent) = shortest_queue.unwrap_or((1, held.unsent));
+        if unsent.min(held.unsent) + claimed / connection_count >= READ_AHEAD_BYTES || context.link.is_suspect() {
             return 0;
         }
         // The room is not reduced by the unsent bytes, which keeps chunks and packets large.

@@ -43,7 +43,7 @@ impl Application {
         }
         while message.streams.len() < MAX_ATTACHMENTS && world.random.draw_bool(world.scenario.program.stream) {
             let max_length = world.random.choose_item([0, 100, 8 * KIB, 8 * KIB, 100 * KIB, 700 * KIB]);
-            let content = draw_content(&mut world.random, max_length);
+            let content = draw_content(&mut world.random, max_length.max(world.scenario.program.min_stream_limit));
             let description = &mut world.ledger.messages[message_index];
             description.streams.push(content.clone());
             let (id, call) = (self.endpoint.create_stream(None), description.call);

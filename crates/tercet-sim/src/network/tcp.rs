@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::{Network, NetworkEvent, flip_bit};
+use crate::content::KIB;
 use crate::timeline::{Event, Timeline};
 
 /// One end of a connection. The two ends have adjacent indexes.
@@ -32,7 +33,11 @@ pub(super) struct Socket {
     /// The segments in transit to this socket or unread, with their arrival times.
     incoming: VecDeque<(Duration, Segment)>,
     incoming_bytes: usize,
+    /// All bytes that were sent to it.
+    total_bytes: usize,
     is_closed: bool,
+    /// No further segment reaches it.
+    is_black_holed: bool,
 }
 
 impl Network {
@@ -70,6 +75,9 @@ impl Network {
     pub fn send_segment(&mut self, timeline: &mut Timeline, sender: SocketId, segment: Segment) {
         let earliest_time = self.compute_arrival_time(timeline, sender);
         let receiver = &mut self.sockets[sender.peer().0];
+        if receiver.is_black_holed {
+            return;
+        }
         if receiver.is_closed {
             if !matches!(segment, Segment::Reset | Segment::Refused) {
                 self.send_segment(timeline, sender.peer(), Segment::Reset);
@@ -78,6 +86,7 @@ impl Network {
         }
         if let Segment::Data(bytes) = &segment {
             receiver.incoming_bytes += bytes.len();
+            receiver.total_bytes += bytes.len();
         }
         let time = receiver.incoming.back().map_or(earliest_time, |(previous, _)| earliest_time.max(*previous));
         receiver.incoming.push_back((time, segment));
@@ -132,6 +141,22 @@ impl Network {
             if self.sockets[socket.0].node == node || self.sockets[socket.peer().0].node == node {
                 self.reset_peer(timeline, socket);
             }
+        }
+    }
+
+    /// Resets one connection that has carried bulk data, or drops its unread and later bytes if `is_silent`.
+    pub fn break_connection(&mut self, timeline: &mut Timeline, is_silent: bool) {
+        let sockets =
+            Vec::from_iter((0..self.sockets.len()).filter(|&index| self.sockets[index].total_bytes > 32 * KIB));
+        let Some(last_index) = sockets.len().checked_sub(1) else { return };
+        let socket = SocketId(sockets[self.random.draw_integer(0..=last_index)]);
+        if is_silent {
+            self.sockets[socket.0] =
+                Socket { node: self.sockets[socket.0].node, is_black_holed: true, ..Socket::default() };
+            timeline.schedule_event(timeline.now, Event::WakeNode(self.sockets[socket.peer().0].node));
+        } else {
+            self.reset_peer(timeline, socket);
+            self.reset_peer(timeline, socket.peer());
         }
     }
 

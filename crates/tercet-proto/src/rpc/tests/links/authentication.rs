@@ -1,7 +1,7 @@
 //! Tests that need a session's keys or its exact packets.
 
 use super::network::{CLIENT, Firewall, HOST, Network};
-use crate::packet::{ChannelId, Frame, PathKind, SealedHeader, SegmentHeader, Timestamp};
+use crate::packet::{ChannelId, Frame, PathKind, SealedHeader, SecondarySignal, SegmentHeader, Timestamp};
 use crate::record::RecordPacket;
 use crate::wire::Wire;
 use crate::{Config, ConnectionId, IoEvent, Record, RecordReader, SessionError, SessionId, Time};
@@ -38,7 +38,7 @@ fn deliver_record(network: &mut Network, connection: ConnectionId, reader: &mut 
 
 #[test]
 fn skip_an_unknown_extension_frame_but_no_other_unknown_frame() {
-    for (frames, expected_bytes) in [(&[200, 3, 1, 2, 3][..], 4), (&[16, 0], 4), (&[15, 0], 0), (&[200, 100], 0)] {
+    for (frames, expected_bytes) in [(&[200, 3, 1, 2, 3][..], 4), (&[100, 0], 4), (&[15, 0], 0), (&[200, 100], 0)] {
         let mut network = Network::create_pair(0);
         let header = SealedHeader { session: network.link(HOST, CLIENT).id(), path: PathKind::Datagram, number: 9 };
         let datagram = (network.nodes[CLIENT].address, forge_packet(&mut network, header, frames));
@@ -47,6 +47,24 @@ fn skip_an_unknown_extension_frame_but_no_other_unknown_frame() {
         let host = &network.nodes[HOST];
         assert_eq!(host.message_bytes, expected_bytes);
         assert_eq!(matches!(host.errors[..], [SessionError::ProtocolViolation(_)]), expected_bytes == 0);
+    }
+}
+
+#[test]
+fn reject_a_secondary_packet_without_the_granted_token() {
+    let mut network = Network::create_pair(0);
+    network.start_stream(CLIENT, HOST, 1 << 20);
+    network.run_for(100);
+    let (address, session) = (network.nodes[CLIENT].address, network.link(HOST, CLIENT).id());
+    let mut host = network.link(HOST, CLIENT);
+    let (link, transport) = host.get_mut().unwrap();
+    link.handle_secondary_signal(transport, SecondarySignal::Request);
+    for frames in [vec![], Frame::Secondary(SecondarySignal::Join(1)).encode_to_vec()] {
+        let connection = network.nodes[HOST].transport.accept_connection(address).unwrap();
+        let header = SealedHeader { session, path: PathKind::Secondary, number: 1000 };
+        let packet = forge_packet(&mut network, header, &frames);
+        deliver_record(&mut network, connection, &mut RecordReader::default(), packet);
+        assert_eq!((network.nodes[HOST].message_bytes, network.statistics(HOST).connection_count), (0, 1));
     }
 }
 

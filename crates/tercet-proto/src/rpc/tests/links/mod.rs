@@ -9,6 +9,7 @@ mod overload;
 mod paths;
 mod raw_endpoint;
 mod recovery;
+mod secondary;
 mod segmentation;
 mod slots;
 

@@ -53,6 +53,7 @@ struct Socket {
     is_writable: bool,
     is_shutdown_requested: bool,
     is_write_closed: bool,
+    is_black_holed: bool,
     written_bytes: usize,
 }
 
@@ -179,6 +180,19 @@ impl Network {
 
     pub fn close_connections(&mut self) {
         self.sockets.iter_mut().for_each(|socket| socket.is_write_closed = true);
+    }
+
+    /// Resets the `index`th connection that was dialled, or drops its bytes from now on.
+    pub fn break_connection(&mut self, index: usize, fault: Firewall) {
+        for socket in &mut self.sockets[2 * index..][..2] {
+            (socket.is_write_closed, socket.is_black_holed) = (fault == Firewall::Reject, true);
+            socket.received.clear();
+        }
+    }
+
+    /// Returns the bytes that were written to each connection, in both directions.
+    pub fn list_written_bytes(&self) -> Vec<usize> {
+        self.sockets.chunks(2).map(|ends| ends[0].written_bytes + ends[1].written_bytes).collect()
     }
 
     pub fn send_message(&mut self, sender: usize, receiver: usize, length: usize) -> u64 {
@@ -380,6 +394,7 @@ impl Network {
                         (record.seal(&mut Vec::new()).to_vec(), self.sockets[socket].written_bytes);
                     self.sockets[socket].written_bytes += bytes.len();
                     match self.connection_fault.filter(|&(max_bytes, _)| written_bytes + bytes.len() > max_bytes) {
+                        _ if self.sockets[socket].is_black_holed => {}
                         Some((_, Firewall::Drop)) => {}
                         Some((_, Firewall::Reject)) => {
                             [socket, socket ^ 1].into_iter().for_each(|end| self.sockets[end].is_write_closed = true)
