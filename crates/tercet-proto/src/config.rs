@@ -85,6 +85,9 @@ define_config! {
         /// Longest time for which a stream or large payload waits for the network link, for memory, or behind earlier
         /// streams of its reference. Its progress timeout is suspended meanwhile. Default: 1 h.
         stream_queue_timeout = Duration::from_hours(1), in Duration::from_millis(1)..=YEAR;
+        /// Longest time for which a reference to a persistent object waits for its host's restart; at least 3/4 of it remain
+        /// when the host stops. The lower of the host's and the holder's value applies. Default: 1 h.
+        restore_token_lifetime = Duration::from_hours(1), in Duration::from_millis(100)..=YEAR;
     }
     /// Most TCP connections, dialled and accepted. The node lowers it to 3/4 of the descriptor limit. Bulk data uses
     /// datagrams beyond it. Default: 16,384.
@@ -137,6 +140,11 @@ define_config! {
     /// Most partitions of a listening node, each of which serves its share of the peers on one thread at a time. The
     /// node has at most one for each worker thread of its runtime. Default: 16.
     max_partitions: usize = 16, in 1..=64;
+    /// Most calls of the object loader that run at once. Default: 64.
+    max_concurrent_loads: usize = 64, in 1..=MIB;
+    /// Most revocations, and most evictions, that a state directory keeps, at about 130 bytes of memory each. Beyond it, the
+    /// references that the oldest ones could affect cannot be restored. Default: 1,048,576.
+    max_logged_revocations: usize = MIB, in 1..=MAX_SIZE;
     /// Most TCP connections of one session. It opens another only for concurrent streams that move over 200 MB/s on each,
     /// and has at most one for each worker thread of either node. Default: 8.
     max_connections_per_session: usize = 8, in 1..=64;

@@ -14,6 +14,8 @@ bitflags::bitflags! {
         const STREAM_LENGTHS = 1 << 0;
         /// Answers and streams carry the durations that their sender has measured.
         const TIMINGS = 1 << 1;
+        /// Restore tokens for references to persistent objects, and revokers that outlast their session.
+        const RESTORATION = 1 << 8;
         /// The descriptors `Group` and `Sibling`, and the siblings of a `Redeem` frame.
         const CERTIFICATE_GROUPS = 1 << 11;
         /// The frame `Progress`.

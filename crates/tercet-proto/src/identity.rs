@@ -1,5 +1,7 @@
 //! Node keys, node IDs and object IDs.
 
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
 use std::path::Path;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -140,9 +142,14 @@ pub(crate) struct Incarnation(pub [u8; 8]);
 
 wire_struct!(Incarnation { 0 });
 
-/// The identity of an object. It is equal for all references to the object and is never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, derive_more::Display)]
-#[display("{host}/{}/{number}", BASE32.encode(&incarnation.0))]
+/// Marks the number of a persistent object, which is the same in every incarnation of its host.
+pub(crate) const PERSISTENT_NUMBER_BIT: u64 = 1 << 63;
+
+/// The identity of an object. It is equal for all references to the object and is never reused. That of a persistent
+/// object has a 63-bit hash of its key, and outlasts its host's restarts.
+#[derive(Clone, Copy, derive_more::Debug, derive_more::Display)]
+#[debug("ObjectId {{ host: {host:?}, incarnation: {:?}, number: {number} }}", self.get_identity().1)]
+#[display("{host}/{}/{number}", self.get_identity().1.map_or("persistent".into(), |own| BASE32.encode(&own.0)))]
 pub struct ObjectId {
     pub(crate) host: NodeId,
     pub(crate) incarnation: Incarnation,
@@ -153,6 +160,36 @@ impl ObjectId {
     /// Returns the node that hosts the object.
     pub fn host(&self) -> NodeId {
         self.host
+    }
+
+    fn get_identity(&self) -> (NodeId, Option<Incarnation>, u64) {
+        (self.host, Some(self.incarnation).filter(|_| self.number & PERSISTENT_NUMBER_BIT == 0), self.number)
+    }
+}
+
+impl PartialEq for ObjectId {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_identity() == other.get_identity()
+    }
+}
+
+impl Eq for ObjectId {}
+
+impl PartialOrd for ObjectId {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for ObjectId {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.get_identity().cmp(&other.get_identity())
+    }
+}
+
+impl Hash for ObjectId {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.get_identity().hash(hasher);
     }
 }
 

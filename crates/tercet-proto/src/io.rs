@@ -12,6 +12,13 @@ pub struct SessionId(pub(crate) u64);
 
 wire_via!(SessionId, [u8; 8], |id: &SessionId| id.0.to_be_bytes(), |bytes| Some(Self(u64::from_be_bytes(bytes))));
 
+impl SessionId {
+    /// Returns the index of the partition that has chosen the name.
+    pub(crate) fn get_partition(self) -> u8 {
+        self.0.to_be_bytes()[0]
+    }
+}
+
 new_key_type! {
     /// The dense, local index of a session. It stays reserved until the partition removes the session.
     pub(crate) struct SessionKey;

@@ -30,10 +30,10 @@ pub enum Health {
     /// The node has closed its sockets.
     #[display("stopped")]
     Stopped,
-    /// The application cannot serve, and has said so with [`Node::set_unavailable`].
+    /// The application cannot serve, and has said so with [`Node::set_unavailable`]. Or the state directory cannot be written.
     #[display("unavailable: {}", reason.escape_debug())]
     Unavailable {
-        /// The application's description of the cause.
+        /// A description of the cause.
         reason: String,
     },
 }
@@ -49,7 +49,7 @@ pub trait Administration {
     async fn statistics(&self) -> Statistics;
     /// Returns what the peer of each session holds.
     async fn peers(&self) -> Vec<PeerStatistics>;
-    /// Ends the sessions with `node_id`, and returns their number.
+    /// Ends the sessions with `node_id`, and returns their number once a state directory has the eviction.
     async fn evict(&self, node_id: NodeId) -> usize;
     /// Returns whether the node can take more work.
     async fn health(&self) -> Health;
@@ -69,7 +69,11 @@ impl Administration for WeakNode {
     }
 
     async fn evict(&self, node_id: NodeId) -> usize {
-        self.upgrade().evict(node_id)
+        // The method has no error, and the caller must not take the eviction for durable.
+        self.upgrade()
+            .evict_durably(node_id)
+            .await
+            .unwrap_or_else(|error| panic!("the eviction is not durable: {error}"))
     }
 
     async fn health(&self) -> Health {
@@ -109,6 +113,9 @@ impl Node {
         }
         if let Some(reason) = self.shared().settings.telemetry.unavailable_reason.lock().clone() {
             return Health::Unavailable { reason };
+        }
+        if let Some(error) = self.get_persistence().ok().and_then(|persistence| persistence.find_write_error()) {
+            return Health::Unavailable { reason: format!("cannot write the state directory: {error}") };
         }
         let (statistics, config) = (self.statistics(), self.config());
         let usage = [

@@ -1,6 +1,7 @@
 //! Starts a node.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
@@ -11,9 +12,10 @@ use tokio::net::ToSocketAddrs;
 use crate::driver::platform::{Platform, Sockets, list_interface_ips};
 use crate::driver::{Executor, Supervisor};
 use crate::own_thread::OwnThread;
+use crate::persistence::{ObjectLoader, Persistence};
 use crate::shared::{Settings, Shared};
 use crate::telemetry::{Telemetry, spawn_metrics_task};
-use crate::{Address, Config, ConfigError, Interceptor, Node, NodeId, NodeKey};
+use crate::{Address, Config, ConfigError, Interceptor, Node, NodeId, NodeKey, ObjectKey, Remote};
 
 /// Partitions divide the connections equally, and a small share would be used unevenly.
 const MIN_CONNECTIONS_PER_PARTITION: usize = 32;
@@ -45,6 +47,9 @@ pub struct NodeBuilder {
     interceptors: Vec<Arc<dyn Interceptor>>,
     metrics_interval: Option<Duration>,
     peer_filter: Option<PeerFilter>,
+    state_directory: Option<PathBuf>,
+    #[debug(skip)]
+    object_loader: Option<ObjectLoader>,
     platform: Option<Arc<dyn Platform>>,
 }
 
@@ -66,6 +71,14 @@ pub enum StartError {
     /// The node listens on all interfaces, and they could not be listed.
     #[error("cannot list the network interfaces; set an address with `advertise`: {0}")]
     ListInterfaces(io::Error),
+    /// The state directory is locked, cannot be written, or is damaged.
+    #[error("cannot use the state directory {path:?}: {cause}")]
+    StateDirectory {
+        /// The directory.
+        path: PathBuf,
+        /// Of the kind [`io::ErrorKind::WouldBlock`] if it is locked, and [`io::ErrorKind::InvalidData`] if it is damaged.
+        cause: io::Error,
+    },
     /// The thread or the runtime of [`NodeBuilder::start_on_thread`] could not be created.
     #[error("cannot start the node's thread: {0}")]
     Thread(io::Error),
@@ -145,6 +158,32 @@ impl NodeBuilder {
         Self { peer_filter: Some(PeerFilter::new(filter)), ..self }
     }
 
+    /// Lets the node host [persistent objects](Node::host_persistent). It needs a stored [`key`](Self::key), and the same
+    /// address after a restart.
+    ///
+    /// The directory is created if it is missing, and keeps only revocations and evictions. One node at a time can use it:
+    /// [`start`](Self::start) waits up to [`Config::shutdown_timeout`] until the previous node's persistent objects are
+    /// dropped, or its process has ended. With an empty or copied directory, earlier references cannot be restored.
+    pub fn state_directory(self, path: impl Into<PathBuf>) -> Self {
+        Self { state_directory: Some(path.into()), ..self }
+    }
+
+    /// Sets the function that creates a [persistent object](Node::host_persistent) from what the application has stored
+    /// under its key. It returns a new local object, or `None` if that no longer exists. For objects of several interfaces,
+    /// return their [`Reference`](crate::Reference)s.
+    ///
+    /// It runs when a holder restores a reference, possibly before [`start`](Self::start) has returned, and for
+    /// [`Node::load_persistent`]. It never runs while the key has an instance. An error, a panic or a wait beyond
+    /// [`Config::call_timeout`] breaks the waiting references, whose holders see the message, so retry transient errors.
+    pub fn object_loader<F, R, E>(self, load: impl Fn(Node, ObjectKey) -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Result<Option<R>, E>> + Send + 'static,
+        R: Remote,
+        E: fmt::Display,
+    {
+        Self { object_loader: Some(ObjectLoader::new(load)), ..self }
+    }
+
     /// Replaces the operating system, for a simulation. The node then uses no thread of its own and does not spin.
     #[doc(hidden)]
     pub fn platform(self, platform: Arc<dyn Platform>) -> Self {
@@ -159,6 +198,8 @@ impl NodeBuilder {
     pub async fn start(self) -> Result<Node, StartError> {
         self.validate()?;
         let runtime = Executor::new(self.platform.clone());
+        // A predecessor closes its sockets before it releases the directory.
+        let persistence = self.open_state_directory(&runtime).await?;
         // The application needs descriptors too.
         let max_connections = self.config.max_connections.min(runtime.platform.descriptor_limit() / 4 * 3);
         let sockets = self.bind_sockets(&runtime, max_connections)?;
@@ -182,10 +223,18 @@ impl NodeBuilder {
         if let Some(filter) = peer_filter {
             endpoints.iter_mut().for_each(|endpoint| endpoint.set_peer_filter(filter.clone()));
         }
+        persistence.iter().for_each(|persistence| endpoints[0].set_stored_state(persistence.state.clone()));
         name.iter().for_each(|name| endpoints[0].set_name(name.clone()));
         let telemetry = Telemetry::new(name.unwrap_or_else(|| id.to_string()), interceptors, metrics_interval);
-        let settings =
-            Settings { id, addresses, local_address, config, telemetry, builtin_executor: Default::default() };
+        let settings = Settings {
+            id,
+            addresses,
+            local_address,
+            config,
+            telemetry,
+            persistence,
+            builtin_executor: Default::default(),
+        };
         let node = Node::new(Shared::create_partitions(endpoints, settings, runtime));
         Supervisor::spawn_tasks(&node, sockets);
         spawn_metrics_task(&node);
@@ -206,6 +255,12 @@ impl NodeBuilder {
         if let (None, Some(address)) = (self.listen_address, self.advertised_addresses.first()) {
             return reject("advertise", address.to_string(), "reachable without `listen`".into());
         }
+        if let (None, Some(path)) = (&self.key, &self.state_directory) {
+            return reject("state_directory", format!("{path:?}"), "usable without a stored `key`".into());
+        }
+        if self.object_loader.is_some() && self.state_directory.is_none() {
+            return reject("object_loader", "the function".into(), "usable without `state_directory`".into());
+        }
         if self.metrics_interval == Some(Duration::ZERO) {
             return reject("metrics_interval", "0s".into(), "positive".into());
         }
@@ -215,6 +270,14 @@ impl NodeBuilder {
             return reject("name", format!("{name:?}"), expected);
         }
         self.config.validate()
+    }
+
+    async fn open_state_directory(&self, runtime: &Executor) -> Result<Option<Arc<Persistence>>, StartError> {
+        let Some((path, key)) = self.state_directory.as_ref().zip(self.key.as_ref()) else { return Ok(None) };
+        match Persistence::open(runtime, path, key, &self.config, self.object_loader.clone()).await {
+            Ok(persistence) => Ok(Some(Arc::new(persistence))),
+            Err(cause) => Err(StartError::StateDirectory { path: path.clone(), cause }),
+        }
     }
 
     fn bind_sockets(&self, runtime: &Executor, max_connections: usize) -> Result<Sockets, StartError> {

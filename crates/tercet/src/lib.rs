@@ -26,6 +26,7 @@
 //! | Set timeouts, cancel and pipeline | [`Call`], [`Remote::with_timeout`] |
 //! | Make calls from a handler | [`Remote::with_context`], [`NestedCallError`] |
 //! | Notice a failed host, and reconnect | [`Remote::state`], [`Reconnecting`] |
+//! | Keep references across a restart of their host | [`Node::host_persistent`], [`NodeBuilder::state_directory`], [`NodeBuilder::object_loader`] |
 //! | Balance and repeat calls over several hosts | [`ReplicaSet`] |
 //! | Annotate or refuse calls | [`Interceptor`], [`Metadata`] |
 //! | Narrow, revoke or store a gift | [`Remote`], [`Grant`], [`Revoker`], [`Certificate`] |
@@ -60,6 +61,7 @@ mod object;
 mod own_thread;
 mod partition_lock;
 mod payload;
+mod persistence;
 mod prerequisites;
 mod process_local;
 mod progress;
@@ -148,9 +150,9 @@ pub use telemetry::{ParseTraceContextError, StreamTracker, TraceContext};
 pub use tercet_macros::interface;
 pub use tercet_proto::{
     Address, CallError, Certificate, Config, ConfigError, Counters, Grant, Limit, LimitError, NodeId, NodeKey,
-    ObjectId, Operation, PROTOCOL_VERSION, ParseError, Paths, PeerDescription, PeerStatistics, QueueTimeout,
-    ReferenceError, ReferenceState, RejectReason, RequestError, SessionError, Statistics, StreamError, TimingPhase,
-    TimingSum, TimingTotals, Timings, UnknownReason, Uri,
+    ObjectId, ObjectKey, ObjectKeyError, Operation, PROTOCOL_VERSION, ParseError, Paths, PeerDescription,
+    PeerStatistics, QueueTimeout, ReferenceError, ReferenceState, RejectReason, RequestError, SessionError, Statistics,
+    StreamError, TimingPhase, TimingSum, TimingTotals, Timings, UnknownReason, Uri,
 };
 pub use value::Value;
 

@@ -125,8 +125,10 @@ impl Node {
     }
 
     /// Ends the sessions with `peer`, which breaks their references, and returns their number. It can connect again.
+    ///
+    /// A state directory records this in the background. [`evict_durably`](Self::evict_durably) waits for that.
     pub fn evict(&self, peer: NodeId) -> usize {
-        self.supervisor().partitions.iter().map(|shared| shared.update(|state| state.endpoint.evict(peer))).sum()
+        self.evict_sessions(peer).0
     }
 
     /// Checks the invariants of every partition, for the simulator.

@@ -71,6 +71,23 @@ impl HostedObject {
         (self.dispatch)(call)
     }
 
+    pub(crate) fn create_options(&self) -> ObjectOptions {
+        let serves_during_drain = self.summary.0 == AdministrationRef::__SUMMARY;
+        ObjectOptions { serves_during_drain, defers_start: self.defers_start, interface: self.summary.abbreviate() }
+    }
+
+    /// Returns an object that behaves like this one, and drops `guard` after it.
+    pub(crate) fn attach_guard(self: Arc<Self>, guard: impl Send + Sync + 'static) -> Arc<Self> {
+        let (summary, defers_start, parts) =
+            (InterfaceSummary(self.summary.0.clone()), self.defers_start, (self, guard));
+        let dispatch = move |call: IncomingCall<'_>| {
+            // The closure owns the whole tuple, whose fields are dropped in order.
+            let parts = &parts;
+            (parts.0.dispatch)(call)
+        };
+        Arc::new(HostedObject { summary, defers_start, dispatch })
+    }
+
     pub(crate) fn interface_name(&self) -> &str {
         self.summary.name()
     }
@@ -91,9 +108,9 @@ pub(crate) fn create_object(
     defers_start: bool,
     dispatch: impl Fn(IncomingCall<'_>) -> Result<Handler, RequestError> + Send + Sync + 'static,
 ) -> Reference {
-    let (serves_during_drain, summary) = (summary == AdministrationRef::__SUMMARY, InterfaceSummary(summary));
-    let options = ObjectOptions { serves_during_drain, defers_start, interface: summary.abbreviate() };
-    let hosted = Arc::new(HostedObject { summary, defers_start, dispatch });
+    let hosted: Arc<HostedObject> =
+        Arc::new(HostedObject { summary: InterfaceSummary(summary), defers_start, dispatch });
+    let options = hosted.create_options();
     let id = node.shared().update(|state| {
         let (key, id) = state.endpoint.create_object(options);
         state.objects.insert(key, hosted);

@@ -183,10 +183,12 @@ impl Connector {
             }
             let replacement = async {
                 // The session already pings a host's only address, and a restarted host answers that with a reset.
-                if let (ReferenceState::Suspect, [Address::Ip(_)]) = (&state, self.uri.addresses()) {
+                if let (ReferenceState::Suspect | ReferenceState::Restoring, [Address::Ip(_)]) =
+                    (&state, self.uri.addresses())
+                {
                     tokio::select! {
                         biased;
-                        _ = reference.wait_for_state(|next| *next != state && !is_healthy(next)) => {}
+                        _ = reference.wait_for_state(|next| *next != state && !is_healthy(next) && *next != ReferenceState::Restoring) => {}
                         () = self.wait_for_move() => {}
                     }
                 }

@@ -51,6 +51,7 @@ pub(crate) struct Settings {
     pub local_address: Option<SocketAddr>,
     pub config: Config,
     pub telemetry: Telemetry,
+    pub persistence: Option<Arc<crate::persistence::Persistence>>,
     pub builtin_executor: std::sync::OnceLock<Box<dyn crate::builtin::BuiltinExecutor>>,
 }
 

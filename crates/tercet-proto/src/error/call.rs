@@ -141,6 +141,9 @@ define_error! {
             /// Half of the host's `handoff_timeout`.
             silence: Duration,
         },
+        /// The session with the host of a persistent object ended after the call was transmitted. The reference is restored.
+        #[error("the session ended after the call was sent, and the reference is being restored: {0}")]
+        9 => SessionEnded(#[source] crate::SessionError),
         /// The closure of a `ReplicaSet` ended with a call that was not executed, but another of its calls can have run.
         #[error("one call was not executed, but another call of the same attempt can have run: {0}")]
         20 => PartlyExecuted(#[source] Box<RejectReason>),

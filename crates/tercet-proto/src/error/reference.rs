@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{LimitError, PeerDescription, SessionError, define_error};
+use super::{Escaped, LimitError, PeerDescription, SessionError, define_error};
 
 define_error! {
     /// Why a handoff failed or a reference broke. A broken reference never recovers.
@@ -89,6 +89,29 @@ define_error! {
         /// The large payload of an earlier call did not reach the host.
         #[error("the large payload of an earlier call was not completed")]
         19 => IncompleteCall,
+        /// The host has restarted, and cannot honor the reference's restore token.
+        #[error(
+            "the host restarted and refused to restore the reference: its state directory was lost, copied or damaged, \
+             or the token is older than restore_token_lifetime or than the entries within max_logged_revocations"
+        )]
+        32 => RestoreRefused,
+        /// The host of a persistent object did not return in time.
+        #[error("{peer} stopped, and did not restore the reference within {timeout:?}")]
+        33 => RestoreTimeout {
+            /// The rest of `restore_token_lifetime`, or for a gift its giver's `handoff_timeout`.
+            timeout: Duration,
+            /// The host.
+            peer: Box<PeerDescription>,
+        },
+        /// The host's object loader has no object with the key.
+        #[error("the persistent object no longer exists")]
+        34 => ObjectNotFound,
+        /// The host's object loader returned an error, panicked or exceeded `call_timeout`.
+        #[error("the host could not load the persistent object: {}", Escaped(.0))]
+        35 => LoadFailed(String),
+        /// Only a node with a state directory can host a persistent object.
+        #[error("the node was started without `state_directory`")]
+        36 => NoStateDirectory,
     }
 }
 

@@ -122,6 +122,10 @@ impl LinkHandle<'_> {
         &mut self.transport.counters
     }
 
+    pub fn add_jitter(&mut self, duration: Duration) -> Duration {
+        crate::timers::Jitter::add_jitter(&mut self.transport.rng, duration)
+    }
+
     /// Lets the handshake run for another `handoff_timeout`.
     pub fn extend_handshake(&mut self) {
         if let State::Connecting(pending) = &mut self.link.state {

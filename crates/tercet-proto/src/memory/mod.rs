@@ -9,7 +9,7 @@ mod quota;
 use std::time::Duration;
 
 pub(crate) use self::account::{Category, MemoryAccount, Overdraft, Reservation};
-pub(crate) use self::quota::{Permit, Quota, Resource};
+pub(crate) use self::quota::{Permit, Quota, QuotaPath, Resource};
 
 /// Freeing memory wakes nobody, so a session that waits for node-wide memory checks again after this long.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(100);

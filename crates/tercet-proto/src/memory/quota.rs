@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use crate::crypto::Tag;
 use crate::lazy_box::LazyBox;
+use crate::wire::{define_wire_enum, wire_struct};
 use crate::{Config, Limit, LimitError, NodeId};
 
 /// For each depth, the most that a branch may hold, in halves of the free capacity. Depth 0 is a publication, and depth 1
@@ -54,11 +55,22 @@ enum Position {
     },
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum BranchKey {
-    Publication(Tag),
-    Node(NodeId),
+define_wire_enum! {
+    #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+    enum BranchKey {
+        0 => Publication(id: Tag),
+        1 => Node(id: NodeId),
+    }
 }
+
+/// Names a branch for a later process of the node: the keys from that branch to the root.
+pub(crate) struct QuotaPath(Vec<BranchKey>);
+
+impl QuotaPath {
+    const MAX_LENGTH: usize = THRESHOLDS.len();
+}
+
+wire_struct!(QuotaPath { 0 <= Self::MAX_LENGTH });
 
 pub(super) struct Root {
     limits: [(Limit, usize); 3],
@@ -113,6 +125,23 @@ impl Quota {
             }
             Position::Child { depth, .. } => self.open_branch(key, depth + 1),
         }
+    }
+
+    /// Returns the path of the quota from which [`Self::open_child`] leads `holder` to this one.
+    pub fn get_giver_path(&self, holder: NodeId) -> QuotaPath {
+        let keys = self.iterate_ancestors().filter_map(|quota| match quota.0.position {
+            Position::Root(_) => None,
+            Position::Child { key, .. } => Some(key),
+        });
+        QuotaPath(keys.skip_while(|&key| key == BranchKey::Node(holder)).collect())
+    }
+
+    /// Returns the quota at `path` below this root.
+    pub fn open_path(&self, path: &QuotaPath) -> Self {
+        path.0.iter().rfold(self.clone(), |quota, &key| match key {
+            BranchKey::Publication(id) => quota.open_publication(id),
+            BranchKey::Node(node_id) => quota.open_child(node_id),
+        })
     }
 
     /// Takes one unit of `resource`. Concurrent calls can exceed the limit by one unit for each other partition.

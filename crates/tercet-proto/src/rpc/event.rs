@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use super::ids::{CallId, ObjectKey, ReferenceId, RequestId, RevokerId};
+use super::ids::{CallId, LocalObjectId, ReferenceId, RequestId, RevokerId};
 use crate::{CallError, Grant, NodeId, ReferenceError, StreamId, Time, Timings};
 
 /// The name of a method, at most 255 bytes.
@@ -40,6 +40,8 @@ pub enum ReferenceState {
     Suspect,
     /// The host still serves calls, but is about to shut down. Do not pass the reference to new jobs.
     Draining,
+    /// The host of a persistent object has stopped. Calls and gifts wait, and continue when it has restarted.
+    Restoring,
     /// The handoff failed, so the reference was never confirmed. No call starts through it from now on.
     Failed(ReferenceError),
     /// The reference broke after calls could start through it, and those may still run. It was confirmed, or is the
@@ -104,7 +106,7 @@ pub struct Request {
     /// The ID to pass to [`RequestHandle::finish`](crate::RequestHandle::finish).
     pub id: RequestId,
     /// The called object.
-    pub object: ObjectKey,
+    pub object: LocalObjectId,
     /// The caller's authenticated identity.
     pub caller: NodeId,
     /// The called method.
@@ -187,7 +189,7 @@ pub enum Event {
     /// A reference has changed its state, or has capacity again.
     ReferenceChanged(ReferenceId),
     /// An object has no references and no running calls.
-    ObjectReleased(ObjectKey),
+    ObjectReleased(LocalObjectId),
     /// A stream has data or capacity, has ended, or has failed.
     StreamReady(StreamId),
     /// The handoff of a reference has ended. Enabled by [`watch_timings`](crate::ReferenceHandle::watch_timings).
@@ -204,6 +206,10 @@ pub enum Event {
         /// Where its time went.
         timings: Timings,
     },
+    /// A holder has presented a valid restore token.
+    RestoreRequested(Box<super::RestoreRequest>),
+    /// [`StoredState::poll_write`](crate::StoredState::poll_write) has something to write.
+    StateChanged,
     /// The host confirmed a revocation, or can no longer do so.
     Revoked {
         /// The revoker.

@@ -97,6 +97,8 @@ define_wire_enum! {
         14 => Decide { call: CallName, is_skipped: bool, dependency_release: DependencyRelease, last_expiry: Time },
         /// The holder has broken the reference from this call on, and has sent each earlier call that is to run.
         15 => Truncate(call: CallName),
+        /// Presents the token of an earlier incarnation, in an established session. No call follows before `Confirm`.
+        64 => Restore { reference: ReferenceNumber, token: &'a [u8] },
     }
 }
 
@@ -152,10 +154,32 @@ define_wire_enum! {
         29 => DialBack(handshake: SessionId),
         /// A detached call has waited this long for the CPU, and would have been refused if it were awaited.
         96 => Overloaded(delay: Duration),
+        /// Precedes the tokens that expire with it.
+        97 => RestoreCredential(frame: Box<CredentialFrame>),
+        /// Replaces the reference's token. The first one precedes the `Confirm` that opens the reference.
+        98 => RestoreToken { reference: ReferenceNumber, token: &'a [u8] },
         /// The call's handler has advanced, which restarts a timeout that is no fixed deadline.
         110 => Progress(call: CallName),
     }
 }
+
+/// Admits a handshake with a later incarnation of the host.
+pub(super) struct CredentialFrame {
+    /// Only the host reads it.
+    pub identifier: Vec<u8>,
+    pub key: Secret,
+    /// Equal for the incarnations that accept one another's tokens.
+    pub fingerprint: [u8; 8],
+    /// Orders those incarnations.
+    pub generation: u64,
+    pub lifetime: Duration,
+}
+
+impl CredentialFrame {
+    const MAX_IDENTIFIER_BYTES: usize = 256;
+}
+
+wire_struct!(CredentialFrame { identifier <= Self::MAX_IDENTIFIER_BYTES, key, fingerprint, generation, lifetime });
 
 pub(super) struct RedeemFrame {
     pub reference: ReferenceNumber,
@@ -304,5 +328,6 @@ define_wire_enum! {
     pub(super) enum CredentialIdentifier {
         0 => Publication(id: Tag),
         1 => Certificate(claims: Box<Claims>),
+        2 => Restoration(identifier: Vec<u8>),
     }
 }

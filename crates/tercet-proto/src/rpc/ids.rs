@@ -10,9 +10,9 @@ pub struct ReferenceId;
 pub struct CallId;
 }
 
-/// An object that this node hosts: its number on the wire. It is the same in every partition, and never reused.
+/// An object that this node hosts. It is the same in every partition, and never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ObjectKey(pub(super) u64);
+pub struct LocalObjectId(pub(super) u64);
 
 /// A call whose handler is running in this partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -8,6 +8,7 @@
 //! | `holder` | The application's references, calls and revokers, which can outlive a session or move to another |
 //! | `call_terms` | The state of a call on which its holder and its host agree |
 //! | `node` | What all partitions share |
+//! | `persistence` | Restore tokens, and the revocations that a state directory keeps |
 //!
 //! An operation changes one table and queues its effects on others. Calls that are made together therefore share
 //! packets, and no chain of gifts or promises causes recursion.
@@ -29,18 +30,23 @@ mod ids;
 mod message;
 mod node;
 mod partition;
+mod persistence;
 mod session;
 mod spare;
 #[cfg(test)]
 pub(crate) mod tests;
 
 pub use self::certificate::Certificate;
-pub use self::endpoint::{ConnectionHandle, Deliveries, Endpoint, ReferenceHandle, RequestHandle, StreamHandle};
+pub use self::endpoint::{
+    ConnectionHandle, Deliveries, Endpoint, ReferenceHandle, RequestHandle, StreamHandle, WeakObject,
+};
 pub use self::event::*;
 pub use self::grant::Grant;
 pub use self::holder::{CallHandle, ForeignGift, Prerequisite};
-pub use self::ids::{CallId, ObjectKey, ReferenceId, Refusal, RequestId, RevokerId};
+pub use self::ids::{CallId, LocalObjectId, ReferenceId, Refusal, RequestId, RevokerId};
 pub use self::partition::{PartitionMessage, Phase};
+pub use self::persistence::{ObjectKey, ObjectKeyError, StateFileError, StateWrite, StoredState};
+pub use self::session::RestoreRequest;
 pub use crate::stream::StreamId;
 
 /// Compares a counter with what a walk of its table has found.

@@ -14,7 +14,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tercet_proto::{
-    CallError, CallId, Endpoint, Event, ForeignGift, ObjectKey, ReferenceId, RequestId, RevokerId, Statistics, StreamId,
+    CallError, CallId, Endpoint, Event, ForeignGift, LocalObjectId, ReferenceId, RequestId, RevokerId, Statistics,
+    StreamId,
 };
 
 use self::reference::HeldReference;
@@ -27,7 +28,7 @@ const MAX_MESSAGES: usize = 400;
 /// What the partitions of a process share.
 #[derive(Default)]
 pub struct SharedState {
-    objects: BTreeMap<ObjectKey, tercet_check::ObjectId>,
+    objects: BTreeMap<LocalObjectId, tercet_check::ObjectId>,
     /// Gifts that any partition may send, each with the name that it has at its recipient.
     lent_gifts: Vec<(ForeignGift, tercet_check::ReferenceId)>,
 }
@@ -180,6 +181,7 @@ impl Application {
 
     fn handle_event(&mut self, world: &mut World, event: Event) {
         match event {
+            Event::RestoreRequested(_) | Event::StateChanged => unreachable!("no endpoint has a state directory"),
             Event::CallDropped { payload, length, reason } => {
                 self.record_dropped_call(world, &payload, length, &reason)
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::task::Waker;
 
-use tercet_proto::{Event, IncomingMessage, ReferenceError};
+use tercet_proto::{Event, IncomingMessage, ReferenceError, RestoreRequest};
 use tokio::sync::{Notify, oneshot};
 
 use super::platform::BoxFuture;
@@ -11,6 +11,7 @@ use super::request::drop_object;
 use crate::context::{CallLifetime, StatusChange};
 use crate::node::WeakNode;
 use crate::payload::{Attachments, Received};
+use crate::persistence::restore_reference;
 use crate::shared::{State, StateGuard};
 use crate::telemetry::EndedOperation;
 
@@ -23,6 +24,8 @@ pub(super) enum Notification {
     RecordTimings(Box<EndedOperation>),
     /// The arguments of a refused call, or the reply to a call whose [`Call`](crate::Call) was dropped.
     DropMessage(IncomingMessage),
+    Restore(Box<RestoreRequest>),
+    WriteState,
     Revoked(Vec<oneshot::Sender<Result<(), ReferenceError>>>, Result<(), ReferenceError>),
 }
 
@@ -37,6 +40,10 @@ impl Notification {
             Self::WakeAll(waiters) => waiters.notify_waiters(),
             Self::RecordTimings(operation) => operation.record(&node.shared().settings.telemetry),
             Self::DropMessage(message) => drop(Received::new(&node.upgrade(), message)),
+            Self::Restore(request) => drop(node.shared().runtime.spawn(restore_reference(node.upgrade(), request))),
+            Self::WriteState => {
+                node.shared().settings.persistence.iter().for_each(|own| own.state_changed.notify_one())
+            }
             Self::Revoked(senders, result) => senders.into_iter().for_each(|sender| _ = sender.send(result.clone())),
         }
     }
@@ -70,6 +77,8 @@ pub(super) fn convert_event(state: &mut State, event: Event) -> Option<Notificat
         Event::StreamEnded { stream, timings } => {
             state.timing_observers.end_stream(stream, timings).map(Notification::RecordTimings)
         }
+        Event::RestoreRequested(request) => Some(Notification::Restore(request)),
+        Event::StateChanged => Some(Notification::WriteState),
         Event::Revoked { revoker, result } => Some(Notification::Revoked(state.revocations.remove(&revoker)?, result)),
         _ => None,
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tercet_proto::{MethodName, ObjectKey, Request, RequestId};
+use tercet_proto::{LocalObjectId, MethodName, Request, RequestId};
 
 use super::event::Notification;
 use super::overload::OverloadDetector;
@@ -27,7 +27,7 @@ pub(crate) struct Handlers {
 #[derive(Clone)]
 pub(super) struct StartingHandler {
     pub id: RequestId,
-    pub object: ObjectKey,
+    pub object: LocalObjectId,
     pub method: MethodName,
     /// What must be applied to the handler's `Context`, which only its first poll can create.
     change: Option<StatusChange>,

@@ -4,25 +4,25 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tercet_proto::ObjectKey;
+use tercet_proto::LocalObjectId;
 
 use crate::object::HostedObject;
 
 /// One partition's handle to the table. Callers drop the objects that it returns without the partition's lock.
 #[derive(Clone, Default)]
 pub(crate) struct ObjectTable {
-    objects: Arc<RwLock<FxHashMap<ObjectKey, Arc<HostedObject>>>>,
+    objects: Arc<RwLock<FxHashMap<LocalObjectId, Arc<HostedObject>>>>,
     /// Keeps partitions that call one object from contending for `objects`.
-    last_used: Option<(ObjectKey, Weak<HostedObject>)>,
+    last_used: Option<(LocalObjectId, Weak<HostedObject>)>,
 }
 
 impl ObjectTable {
-    pub(crate) fn insert(&mut self, key: ObjectKey, object: Arc<HostedObject>) {
+    pub(crate) fn insert(&mut self, key: LocalObjectId, object: Arc<HostedObject>) {
         self.objects.write().insert(key, object);
     }
 
     #[inline]
-    pub(super) fn find(&mut self, key: ObjectKey) -> Option<Arc<HostedObject>> {
+    pub(crate) fn find(&mut self, key: LocalObjectId) -> Option<Arc<HostedObject>> {
         if let Some((_, object)) = self.last_used.as_ref().filter(|(last_key, _)| *last_key == key) {
             return object.upgrade();
         }
@@ -31,7 +31,7 @@ impl ObjectTable {
         Some(object)
     }
 
-    pub(super) fn remove(&mut self, key: ObjectKey) -> Option<Arc<HostedObject>> {
+    pub(super) fn remove(&mut self, key: LocalObjectId) -> Option<Arc<HostedObject>> {
         self.objects.write().remove(&key)
     }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::{join_all, select};
+use futures_util::future::{join, join_all, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tercet_proto::{Endpoint, Phase, log_line};
 use tokio::sync::{Notify, Semaphore, SetOnce};
@@ -82,6 +82,7 @@ impl Supervisor {
             let node = node.downgrade().with_partition(index);
             tasks.push(shared.runtime.spawn(run_partition(node, socket.into(), thread_permits.clone())));
         }
+        let log_task = shared.settings.persistence.as_ref().and_then(|persistence| persistence.spawn_log_task(shared));
         // The runtime may drop this task while other threads use the node.
         let supervisor = scopeguard::guard(supervisor, |supervisor| supervisor.stop_partitions());
         shared.runtime.spawn(async move {
@@ -94,7 +95,7 @@ impl Supervisor {
                 _ = acceptor.await;
             }
             supervisor.release_state();
-            supervisor.wait_for_destructors().await;
+            supervisor.wait_for_destructors(log_task).await;
         });
     }
 
@@ -184,11 +185,13 @@ impl Supervisor {
         self.shutdown_deadline.get().map_or(min_deadline, |&deadline| deadline.max(min_deadline))
     }
 
-    /// Waits for the destructors that replaced drivers and helpers still run.
-    async fn wait_for_destructors(&self) {
+    /// Waits for the destructors that replaced drivers and helpers still run, and for the last write to the state directory.
+    async fn wait_for_destructors(&self, log_task: Option<JoinHandle<()>>) {
         let deadline = self.compute_destructor_deadline();
         let destructors = join_all(self.partitions.iter().map(|shared| shared.running_destructors.closed()));
-        self.shutdown_interrupted.run_until_cancelled(tokio::time::timeout_at(deadline, destructors)).await;
+        self.shutdown_interrupted
+            .run_until_cancelled(tokio::time::timeout_at(deadline, join(destructors, join_all(log_task))))
+            .await;
     }
 
     /// Ends everything that still waits.
@@ -200,6 +203,7 @@ impl Supervisor {
     /// Drops the remaining objects and connections.
     fn release_state(&self) {
         self.close_endpoints(true);
+        self.partitions[0].settings.persistence.iter().for_each(|persistence| persistence.close());
         for shared in &self.partitions {
             shared.update(|state| std::mem::take(&mut state.connections));
         }

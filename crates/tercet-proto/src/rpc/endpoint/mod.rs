@@ -2,6 +2,7 @@
 
 mod connection;
 mod deliveries;
+mod persistence;
 mod reference;
 mod request;
 mod sockets;
@@ -12,6 +13,7 @@ use std::task::Poll;
 
 pub use self::connection::ConnectionHandle;
 pub use self::deliveries::Deliveries;
+pub use self::persistence::WeakObject;
 pub use self::reference::ReferenceHandle;
 pub use self::request::RequestHandle;
 pub use self::stream::StreamHandle;
@@ -297,12 +299,9 @@ impl Endpoint {
 /// Objects, incoming calls and streams.
 impl Endpoint {
     /// Registers an object and returns its first reference. [`Event::ObjectReleased`] ends its life.
-    pub fn create_object(&mut self, options: ObjectOptions) -> (ObjectKey, ReferenceId) {
-        let object = self.0.tables.node.objects.insert(options);
-        let created = self.0.update_exports(SessionKey::LOOPBACK, |exports, context| {
-            (object.key, exports.host_object(context, object))
-        });
-        created.expect("the loopback session never ends")
+    pub fn create_object(&mut self, options: ObjectOptions) -> (LocalObjectId, ReferenceId) {
+        let object = self.0.tables.node.objects.insert(options, None);
+        (object.key, self.host_object(object))
     }
 
     /// Publishes a local object under `name`, replacing any other. Each lookup is a new gift.
@@ -375,7 +374,7 @@ impl Endpoint {
                 let (outgoing_call_count, oldest_call_us) = waits.remove(&key).unwrap_or_default();
                 let (link, info) = session.link.get().zip(session.peer.info())?;
                 Some(PeerStatistics {
-                    name: session.peer.name.to_string(),
+                    name: session.peer.extras.name.clone(),
                     release: info.release.to_string(),
                     features: info.offered_features.list_names(),
                     outgoing_call_count,
@@ -456,6 +455,7 @@ impl Endpoint {
         self.0.update_all_sessions(|session| session.stop_serving());
         self.0.run_tasks();
         self.0.update_all_sessions(|session| session.close(SessionError::Shutdown));
+        self.0.tables.close_restorations();
         self.0.tables.close_revokers();
     }
 

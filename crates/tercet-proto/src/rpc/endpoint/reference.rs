@@ -71,10 +71,11 @@ impl<'a> ReferenceHandle<'a> {
         self.partition.tables.references[self.id].poll_ready()
     }
 
-    /// Pending while a certificate waits for a reading of the host's clock. [`Event::ReferenceChanged`] follows.
+    /// Pending while a certificate waits for a restoration or a reading of the host's clock. [`Event::ReferenceChanged`] follows.
     pub fn poll_host_clock(&self) -> Poll<()> {
         let reference = &self.partition.tables.references[self.id];
-        if reference.awaits_host_clock && reference.error().is_none() { Poll::Pending } else { Poll::Ready(()) }
+        let is_waiting = reference.awaits_host_clock || reference.is_restoring;
+        if is_waiting && reference.error().is_none() { Poll::Pending } else { Poll::Ready(()) }
     }
 
     /// While set, a draining host waits for further calls on the reference, for up to `handoff_timeout`.
@@ -89,6 +90,7 @@ impl<'a> ReferenceHandle<'a> {
         let reference = &mut self.partition.tables.references[self.id];
         reference.is_watched = true;
         match (reference.poll_ready(), self.partition.sessions.get(reference.peer)) {
+            (Poll::Ready(Ok(())), _) if reference.is_restoring => ReferenceState::Restoring,
             (Poll::Ready(Ok(())), Some(session)) => session.imports.host_state(),
             (Poll::Ready(Err(error)), _)
                 if matches!(reference.state, State::Failed(_)) && !reference.relies_on_clock =>

@@ -33,6 +33,8 @@ pub(in crate::rpc) struct CallList {
     /// The position after the last call that was removed unsent.
     gap_end: Position,
     pub(super) has_drops: bool,
+    /// The first position whose call an earlier session may not have run, and the last fence that requires such a call.
+    lost_range: Option<Box<(Position, DependencyRelease)>>,
     /// The last answer, or the last progress of a channel that has ended.
     pub progress_at: Time,
     /// The host's report that the calls from a position on wait for a call of a method.
@@ -123,6 +125,20 @@ impl CallList {
         }
         self.last_fence = self.next_position;
         Fence { end: self.next_position, is_conditional }
+    }
+
+    /// Fails the gifts that require the call at `position`, of which the host's successor knows nothing.
+    pub(super) fn record_lost_call(&mut self, position: Position, dependency_release: DependencyRelease) {
+        let dependency_release = self.create_dependency_release(false).min(dependency_release);
+        if position < dependency_release.last_fence {
+            let (first, last) = &mut **self.lost_range.get_or_insert_with(|| (position, dependency_release).into());
+            (*first, *last) = (position.min(*first), dependency_release.max(*last));
+        }
+    }
+
+    #[inline]
+    pub(super) fn follows_lost_call(&self, fence: Fence) -> bool {
+        self.lost_range.as_deref().is_some_and(|&(first, last)| fence.requires_call(first, last))
     }
 
     /// Returns the position of the first call without an outcome, or else of the next call.

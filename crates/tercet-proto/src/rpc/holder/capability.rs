@@ -87,6 +87,7 @@ impl Capability {
 pub(in crate::rpc) enum Origin {
     Publication(Tag),
     Certificate { incarnation: Incarnation, issuer: SessionId, giver: Option<SessionKey>, names_this_node: bool },
+    Restoration(super::HostGeneration),
 }
 
 /// How this node started a session.
@@ -99,6 +100,11 @@ pub(in crate::rpc) struct Dial {
 }
 
 impl Dial {
+    /// For a credential whose refusal needs no explanation.
+    pub fn new(addresses: Vec<Address>, origin: Origin, started_at: Time) -> Self {
+        Self { addresses, origin, started_at, expiry: Time::MAX }
+    }
+
     /// Returns why the host that has refused this credential would refuse `other` too, if that follows.
     pub fn infer_refusal(&self, other: &Capability, host: Incarnation, host_time: Time) -> Option<ReferenceError> {
         let (Capability::Certificate(other, _), Origin::Certificate { incarnation, .. }) = (other, self.origin) else {
@@ -117,6 +123,7 @@ impl Dial {
     pub fn explain_refusal(&self, host_incarnation: Incarnation, host_time: Time) -> ReferenceError {
         match self.origin {
             Origin::Publication(_) => ReferenceError::NotPublished,
+            Origin::Restoration(_) => ReferenceError::RestoreRefused,
             Origin::Certificate { incarnation, .. } if incarnation != host_incarnation => ReferenceError::HostRestarted,
             Origin::Certificate { names_this_node: false, .. } => ReferenceError::WrongRecipient,
             Origin::Certificate { .. } if self.expiry <= host_time => ReferenceError::CertificateExpired,

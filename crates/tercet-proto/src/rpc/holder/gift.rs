@@ -138,7 +138,7 @@ impl Tables {
     }
 
     /// Returns the route of a gift's reference, once that is confirmed.
-    pub fn poll_gift(&self, FencedGift { gift, fence, .. }: &FencedGift) -> Poll<Result<Route, ReferenceError>> {
+    pub fn poll_gift(&self, FencedGift { gift, fence, made_at }: &FencedGift) -> Poll<Result<Route, ReferenceError>> {
         gift.grant.check_size()?;
         Limit::RevocationDepth.check(gift.revokers.len(), RevokerId::MAX_DEPTH)?;
         if gift.revokers.iter().any(|&revoker| self.revokers.is_revoked(revoker) == Some(true)) {
@@ -148,6 +148,10 @@ impl Tables {
         let truncation = reference.calls.truncation.as_ref().filter(|truncation| truncation.affects(*fence));
         match truncation.map(|truncation| &truncation.error).or(reference.error()) {
             Some(error) => Poll::Ready(Err(error.clone())),
+            None if reference.calls.follows_lost_call(*fence) => Poll::Ready(Err(ReferenceError::CallDropped)),
+            None if reference.is_restoring => {
+                self.find_gift_timeout(reference, *made_at).map_or(Poll::Pending, |error| Poll::Ready(Err(error)))
+            }
             None if reference.is_confirmed() => Poll::Ready(Ok(reference.route.expect("it is confirmed"))),
             None => Poll::Pending,
         }

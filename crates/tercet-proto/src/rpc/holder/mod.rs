@@ -14,6 +14,7 @@ mod handoff;
 mod overload_window;
 mod prerequisite;
 mod reference;
+mod restoration;
 mod revokers;
 mod truncation;
 
@@ -27,6 +28,7 @@ pub use self::gift::ForeignGift;
 pub(super) use self::gift::{DeferredGift, FencedGift, NewCertificate, Offer, Recipient};
 pub use self::prerequisite::Prerequisite;
 pub(super) use self::reference::{Import, Reference, Speculation, State, WormholeEnd};
+pub(super) use self::restoration::{HostCredential, HostGeneration, RETRY_INTERVAL, Restorations, RestoreToken};
 pub(super) use self::revokers::Revokers;
 use super::partition::Tables;
 use crate::{CallId, ReferenceId, RevokerId};
@@ -37,6 +39,8 @@ pub(super) enum HolderTimer {
     Reference(ReferenceId),
     Revoker(RevokerId),
     Call(CallId),
+    /// The restoration with this number.
+    Restoration(u64),
 }
 
 impl Tables {
@@ -45,6 +49,8 @@ impl Tables {
         self.arm_call_timers();
         while let Some(timer) = self.holder_timers.pop_expired(self.now) {
             match timer {
+                HolderTimer::Reference(id) if self.references[id].is_restoring => self.handle_gift_timeout(id),
+                HolderTimer::Restoration(number) => self.handle_restoration_timeout(number),
                 HolderTimer::Reference(id) => self.handle_handoff_timeout(id),
                 HolderTimer::Revoker(id) => self.handle_revocation_timeout(id),
                 HolderTimer::Call(id) => self.handle_call_timeout(id),

@@ -5,7 +5,7 @@ use std::task::Poll;
 use super::budget::CapacityWait;
 use super::call_list::CallList;
 use super::credit::Rank;
-use super::{Capability, DeferredGift};
+use super::{Capability, DeferredGift, RestoreToken};
 use crate::io::SessionKey;
 use crate::lazy_box::LazyBox;
 use crate::rpc::frame::IssuedCertificates;
@@ -47,6 +47,10 @@ pub(in crate::rpc) struct Reference {
     pub must_accept: bool,
     /// Its gifts wait for a reading of the host's clock.
     pub awaits_host_clock: bool,
+    /// Present if its object is persistent, and its host can restore it.
+    pub token: Option<RestoreToken>,
+    /// It is confirmed, but its calls and gifts wait for a host whose port is closed, or for that host's successor.
+    pub is_restoring: bool,
     pub clock: HandoffClock,
     /// The driver awaits [`Event::HandoffEnded`](crate::Event::HandoffEnded).
     pub is_timed: bool,

@@ -45,6 +45,27 @@ impl Revokers {
         self.entries.entry(id).and_modify(|revoker| revoker.handle_count += 1);
     }
 
+    /// Adds a handle for a restoration, unless the revoker was released. One whose revocation `is_pending` still completes it.
+    pub fn retain_for_restoration(&mut self, id: RevokerId, is_pending: bool) -> bool {
+        if is_pending {
+            let (hosts, timer) = Default::default();
+            self.entries.entry(id).or_insert(Revoker {
+                handle_count: 0,
+                hosts,
+                is_revoked: true,
+                result: Ok(()),
+                timer,
+            });
+        }
+        self.retain(id);
+        self.entries.contains_key(&id)
+    }
+
+    /// Whether only one restoration holds the revoker, and has no revocation to deliver.
+    pub(super) fn is_abandoned(&self, id: RevokerId) -> bool {
+        self.entries.get(&id).is_none_or(|revoker| revoker.handle_count == 1 && !revoker.is_revoked)
+    }
+
     /// Records a gift of the host behind `session`, with the `claims` of its certificate if it has one.
     pub fn bind(&mut self, id: RevokerId, session: SessionKey, claims: Option<&Claims>) {
         let Some(Revoker { hosts, .. }) = self.entries.get_mut(&id) else { return };

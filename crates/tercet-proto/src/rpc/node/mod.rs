@@ -17,7 +17,10 @@ use super::frame::CredentialIdentifier;
 use crate::handshake::{Authorization, LocalNode};
 use crate::memory::Quota;
 use crate::wire::Wire;
-use crate::{NodeId, Uri};
+use crate::{NodeId, StoredState, Time, Uri};
+
+/// The handshakes of all returning holders share one class of the admission queue.
+const RESTORATION_CLASS: u64 = u64::MAX;
 
 pub(super) struct NodeState {
     pub id: NodeId,
@@ -25,6 +28,8 @@ pub(super) struct NodeState {
     pub objects: Objects,
     issuers: issuers::Issuers,
     pub publications: Publications,
+    /// Present if the node has a state directory.
+    pub stored_state: OnceLock<Arc<StoredState>>,
     /// The root of the tree of gifts.
     pub quota: Quota,
     local: Arc<LocalNode>,
@@ -35,9 +40,20 @@ pub(super) struct NodeState {
 
 impl NodeState {
     pub fn new(local: Arc<LocalNode>) -> Self {
-        let (name, objects, issuers, publications, has_imports, session_count) = Default::default();
+        let (name, objects, issuers, publications, stored_state, has_imports, session_count) = Default::default();
         let quota = Quota::new(&local.config);
-        Self { id: local.key.id(), name, objects, issuers, publications, quota, local, has_imports, session_count }
+        Self {
+            id: local.key.id(),
+            name,
+            objects,
+            issuers,
+            publications,
+            stored_state,
+            quota,
+            local,
+            has_imports,
+            session_count,
+        }
     }
 
     pub fn create_uri(&self, name: &str) -> Uri {
@@ -70,7 +86,7 @@ impl NodeState {
     }
 
     /// Computes the key of a handshake's credential. Expiry and single use are judged at redemption.
-    pub fn authorize(&self, initiator: NodeId, identifier: &[u8]) -> Option<Authorization> {
+    pub fn authorize(&self, now: Time, initiator: NodeId, identifier: &[u8]) -> Option<Authorization> {
         let (key, class, expected_delay) = match CredentialIdentifier::decode_exact(identifier).ok()? {
             CredentialIdentifier::Publication(id) => {
                 (self.publications.compute_proof(id, initiator)?, u128::from_be_bytes(id) as u64, Default::default())
@@ -78,12 +94,16 @@ impl NodeState {
             CredentialIdentifier::Certificate(claims) => {
                 (self.find_issuer(initiator, &claims).ok()?.1, claims.issuer.0, claims.expected_delay)
             }
+            CredentialIdentifier::Restoration(identifier) => {
+                let period = Wire::decode_exact(&identifier).ok()?;
+                (self.stored_state.get()?.authorize(now, initiator, period)?, RESTORATION_CLASS, Default::default())
+            }
         };
         Some(Authorization { key, class, expected_delay })
     }
 }
 
 /// No critical section of this module can panic halfway through a change.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

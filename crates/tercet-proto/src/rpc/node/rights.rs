@@ -1,9 +1,10 @@
 //! What a chain of gifts allows, and who can revoke it.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use super::lock;
 use crate::rpc::ids::ExportAddress;
+use crate::rpc::persistence::RevokerName;
 use crate::small_map::SmallMap;
 use crate::{Grant, Limit, ReferenceError, RejectReason, RevokerId, Time};
 
@@ -41,6 +42,18 @@ impl Rights {
         self.restrictions.as_ref().is_none_or(|own| own.grant.allows_onward_gifts())
     }
 
+    /// Returns the restrictions other than the lifetime and the revokers.
+    pub fn get_grant(&self) -> Grant {
+        self.restrictions.as_ref().map(|own| own.grant.clone()).unwrap_or_default()
+    }
+
+    /// Returns `None` if a revoker has revoked, or could not do so at a later incarnation.
+    pub fn list_open_revokers(&self) -> Option<Vec<RevokerName>> {
+        let find_name =
+            |group: &Arc<RevocationGroup>| lock(&group.members).as_ref().and(group.name.as_deref().copied());
+        self.groups().iter().map(find_name).collect()
+    }
+
     pub fn add_group(&mut self, group: Arc<RevocationGroup>) {
         if !self.groups().iter().any(|other| Arc::ptr_eq(other, &group)) {
             Arc::make_mut(self.restrictions.get_or_insert_default()).groups.push(group);
@@ -61,14 +74,14 @@ impl Rights {
     pub fn register(&self, export: ExportAddress, now: Time) -> Result<(), ReferenceError> {
         Limit::RevocationDepth.check(self.groups().len(), RevokerId::MAX_DEPTH)?;
         for group in self.groups() {
-            lock(&group.0).as_mut().ok_or(ReferenceError::Revoked)?.insert(export, ());
+            lock(&group.members).as_mut().ok_or(ReferenceError::Revoked)?.insert(export, ());
         }
         if now < self.expiry { Ok(()) } else { Err(ReferenceError::GiftExpired) }
     }
 
     pub fn unregister(&self, export: ExportAddress) {
         for group in self.groups() {
-            lock(&group.0).as_mut().map(|members| members.remove(&export));
+            lock(&group.members).as_mut().map(|members| members.remove(&export));
         }
     }
 
@@ -82,15 +95,24 @@ pub(in crate::rpc) type GroupMembers = SmallMap<ExportAddress, ()>;
 /// The exports, in any partition, that one revoker ends; `None` once it has.
 ///
 /// An export joins before it starts a call, so a revocation either finds it or makes it fail to join.
-pub(in crate::rpc) struct RevocationGroup(Mutex<Option<GroupMembers>>);
+pub(in crate::rpc) struct RevocationGroup {
+    members: Mutex<Option<GroupMembers>>,
+    /// Present if the revoker works at later incarnations too.
+    name: Option<Box<RevokerName>>,
+}
 
 impl RevocationGroup {
-    pub fn new() -> Arc<Self> {
-        Arc::new(Self(Mutex::new(Some(GroupMembers::default()))))
+    /// Returns the group of a table's `entry`, after replacing one that is unused.
+    pub fn open(entry: &mut Weak<Self>, name: Option<RevokerName>) -> Arc<Self> {
+        entry.upgrade().unwrap_or_else(|| {
+            let group = Arc::new(Self { members: Mutex::new(Some(GroupMembers::default())), name: name.map(Box::new) });
+            *entry = Arc::downgrade(&group);
+            group
+        })
     }
 
     /// Returns the members, and admits no further ones.
     pub fn revoke(&self) -> GroupMembers {
-        lock(&self.0).take().unwrap_or_default()
+        lock(&self.members).take().unwrap_or_default()
     }
 }

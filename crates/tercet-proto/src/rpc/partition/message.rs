@@ -2,12 +2,14 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::crypto::Tag;
 use crate::io::SessionKey;
 use crate::rpc::frame::{CallUpdate, RevokedSerials};
-use crate::rpc::holder::{DeferredGift, ExecutionBound, FencedGift, Import, Offer};
+use crate::rpc::holder::{DeferredGift, ExecutionBound, FencedGift, HostGeneration, Import, Offer};
 use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial, SessionAddress};
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::session::{BusyReport, Fork, Parent, Redemption};
@@ -25,6 +27,7 @@ pub(in crate::rpc) enum Task {
     /// Counts a session against the limits on confirmed ones.
     ConfirmSession(SessionKey),
     ExpireHandoff(ReferenceId),
+    AttemptRestoration(Box<HostGeneration>),
     /// Also releases the handle of the promise's call.
     BreakPromise(ReferenceId, ExecutionBound),
     /// Continues the gift of a promise with its giver's answer.
@@ -88,6 +91,22 @@ pub(in crate::rpc) enum ExportMessage {
 pub(in crate::rpc) struct Revocation {
     pub issuer: SessionAddress,
     pub revoker: RevokerId,
+    /// The state directory's log had no room for it.
+    is_withheld: AtomicBool,
+}
+
+impl Revocation {
+    pub fn new(issuer: SessionAddress, revoker: RevokerId) -> Arc<Self> {
+        Arc::new(Self { issuer, revoker, is_withheld: false.into() })
+    }
+
+    pub fn withhold_confirmation(&self) {
+        self.is_withheld.store(true, Relaxed);
+    }
+
+    pub fn may_confirm(&self) -> bool {
+        !self.is_withheld.load(Relaxed)
+    }
 }
 
 /// To the partition that holds a reference.

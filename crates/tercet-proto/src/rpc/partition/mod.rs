@@ -6,6 +6,7 @@ mod message;
 mod offers;
 mod outbox;
 mod packets;
+mod restoration;
 mod routing;
 mod run_queue;
 mod sessions;
@@ -176,6 +177,7 @@ impl Partition {
             Task::Import(key, task) => _ = self.update_context(key, |context| imports::handle_message(context, task)),
             Task::Holder(message) => giving::handle_message(self, *message),
             Task::ConfirmSession(key) => routing::handle_confirmed_session(self, key),
+            Task::AttemptRestoration(generation) => restoration::attempt_restoration(self, *generation),
             Task::ExpireHandoff(id) => {
                 let error = ReferenceError::handoff_timeout(self.tables.config.handoff_timeout, self.describe_peer(id));
                 self.break_reference(id, error, ExecutionBound::None);
@@ -255,6 +257,9 @@ impl Partition {
             });
         }
         giving::resolve_deferred_gifts(self, id);
+        if self.tables.references[id].is_restoring {
+            self.tables.limit_deferred_gifts(id);
+        }
         if let Some(error) = self.tables.find_completed_truncation(id) {
             self.break_reference(id, error, ExecutionBound::None);
         }

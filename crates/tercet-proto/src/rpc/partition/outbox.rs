@@ -63,7 +63,7 @@ impl Outbox {
     }
 
     pub fn acknowledge_revocation(&mut self, revocation: Arc<Revocation>) {
-        if let Some(Revocation { issuer, revoker }) = Arc::into_inner(revocation) {
+        if let Some(Revocation { issuer, revoker, .. }) = Arc::into_inner(revocation).filter(Revocation::may_confirm) {
             self.post(issuer, SessionMessage::Revoked(revoker));
         }
     }

@@ -1,6 +1,6 @@
 //! Finds the session of each packet, handshake event and pool event.
 
-use super::{Partition, routing};
+use super::{Partition, Phase, routing};
 use crate::handshake::{self, ResponderEvent};
 use crate::link::LinkHandle;
 use crate::packet::{Header, SealedHeader, Source};
@@ -62,8 +62,12 @@ impl Partition {
             let is_queued = self.update_link_by_id(id, |link| link.handle_answer(source, packet)).flatten();
             return Ok(if is_queued.transpose()? == Some(true) { packet.len() } else { length });
         }
+        // The message is repeated until it reaches the successor. A refusal would break the references that it restores.
+        if self.tables.phase == Phase::Closed && self.tables.node.stored_state.get().is_some() {
+            return Err(Malformed);
+        }
         let (mut context, responder) = self.transport.borrow_handshakes();
-        let authorize = |initiator, credential: &_| self.tables.node.authorize(initiator, credential);
+        let authorize = |initiator, credential: &_| self.tables.node.authorize(self.tables.now, initiator, credential);
         #[cfg(test)]
         let authorize =
             |id, credential: &_| self.tables.link_recorder.override_authorization(authorize(id, credential));

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use super::{HolderMessage, Partition, Phase};
-use crate::handshake::Agreement;
+use crate::handshake::{Agreement, Credential};
 use crate::identity::Incarnation;
 use crate::io::SessionKey;
 use crate::link::Link;
-use crate::rpc::holder::Origin;
+use crate::memory::Quota;
+use crate::rpc::holder::{Dial, Origin};
 use crate::rpc::session::{Context, Peer, Session, SessionState, imports};
 use crate::timers::{PROBE_INTERVAL, scale};
 use crate::{Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, log_limited};
@@ -174,7 +175,7 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
                     Origin::Publication(_) if tables.now - dial.started_at > MAX_JOINABLE_AGE => {}
                     Origin::Certificate { giver: None, .. } => must_wait = true,
                     _ if dial.origin == origin => selection = selection.or(Some(Selection::Use(key))),
-                    Origin::Certificate { .. } => {}
+                    Origin::Certificate { .. } | Origin::Restoration(_) => {}
                     Origin::Publication(_) => must_wait = true,
                 }
                 handshakes.push(key);
@@ -190,14 +191,25 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
 
 /// The session counts against the giver that made this node dial.
 fn start_session(partition: &mut Partition, id: ReferenceId) -> Result<SessionKey, LimitError> {
-    let Partition { transport, sessions, tables, .. } = partition;
+    let Partition { sessions, tables, .. } = partition;
     let (node, giver) = (&tables.node, tables.references[id].giver);
     let capability = tables.references[id].capability().expect("`select_session` has found a capability");
-    let giver_quota = giver.and_then(|giver| sessions.get(giver)?.peer.quota()).unwrap_or(&node.quota);
-    let mut peer = Peer::new(capability.host(), &node.quota);
-    Limit::Sessions.check(node.count_sessions() + 1, tables.config.max_sessions)?;
-    peer.assign_quota(&giver_quota.open_child(capability.host()))?;
-    let (dial, credential) = capability.prepare_dial(node.id, giver, tables.now);
+    let giver_quota = giver.and_then(|giver| sessions.get(giver)?.peer.quota()).unwrap_or(&node.quota).clone();
+    let (host, dial) = (capability.host(), capability.prepare_dial(node.id, giver, tables.now));
+    dial_host(partition, host, &giver_quota, dial)
+}
+
+/// Creates a session, whose handshake starts with its link's `advance_handshake`.
+pub(super) fn dial_host(
+    partition: &mut Partition,
+    host: NodeId,
+    giver_quota: &Quota,
+    (dial, credential): (Dial, Credential),
+) -> Result<SessionKey, LimitError> {
+    let Partition { transport, sessions, tables, .. } = partition;
+    let mut peer = Peer::new(host, &tables.node.quota);
+    Limit::Sessions.check(tables.node.count_sessions() + 1, tables.config.max_sessions)?;
+    peer.assign_quota(&giver_quota.open_child(host))?;
     let key = sessions.insert(tables, Session::new(transport.borrow_handshakes().0.generate_session_id(), peer));
     partition.update_context(key, |Context { link, peer, .. }| {
         link.connect(peer.node_id, &peer.dial.insert(Box::new(dial)).addresses, credential)

@@ -7,7 +7,7 @@ use slotmap::SlotMap;
 use super::bulk_methods::BulkMethods;
 use super::{ExportMessage, Outbox, STEP_SIZE, SessionMessage};
 use crate::io::SessionKey;
-use crate::rpc::holder::{CallBudgets, Calls, HolderTimer, Reference, Revokers};
+use crate::rpc::holder::{CallBudgets, Calls, HolderTimer, Reference, Restorations, Revokers};
 use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::node::{NodeState, Object};
 use crate::rpc::session::SpareQueues;
@@ -29,6 +29,7 @@ pub(in crate::rpc) struct Tables {
     pub calls: Calls,
     pub budgets: CallBudgets,
     pub revokers: Revokers,
+    pub restorations: Restorations,
     pub streams: StreamTable,
     pub holder_timers: TimerSet<HolderTimer>,
     pub timings: TimingTable,
@@ -73,6 +74,7 @@ impl Tables {
             timings: TimingTable::default(),
             calls: Calls::default(),
             revokers: Revokers::default(),
+            restorations: Restorations::default(),
             streams: StreamTable::default(),
             bulk_methods: BulkMethods::default(),
             timers: TimerSet::default(),

@@ -50,6 +50,9 @@ impl ActiveSession<'_> {
                     let Some(dial) = &self.context.peer.dial else { continue };
                     let error = dial.explain_refusal(incarnation, host_time);
                     imports::refuse_waiters(&mut self.context, incarnation, host_time);
+                    if let Some(generation) = imports::find_dialed_generation(&self.context) {
+                        self.context.tables.refuse_restoration(generation, incarnation);
+                    }
                     self.end_link(&error);
                 }
                 LinkEvent::DialBackNeeded { partition, key } => {
@@ -392,6 +395,7 @@ impl ActiveSession<'_> {
         }
         let linger = match (context.peer.info(), &context.peer.dial) {
             _ if !is_idle => None,
+            (None, _) if imports::find_dialed_generation(context).is_some() => None,
             // A call in the first message may run, and its placeholders then need their `Resolve` frames.
             (None, _) => (!self.exports.has_sent_placeholder).then_some(Duration::ZERO),
             _ if context.link.count_message_bytes() > 0 => None,

@@ -73,6 +73,7 @@ impl Context<'_> {
             if let Some(name) = node.name.get().cloned() {
                 self.send(&ImportFrame::Name(name));
             }
+            super::exports::offer_restoration(self);
         }
     }
 

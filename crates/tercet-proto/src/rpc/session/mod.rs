@@ -22,6 +22,7 @@ pub(super) use self::active::ActiveSession;
 pub(super) use self::call_queue::SpareQueues;
 pub(super) use self::context::{Context, StreamOwner};
 pub(super) use self::export::{BusyReport, Export, Fork, Parent};
+pub use self::exports::RestoreRequest;
 use self::exports::Usage;
 pub(super) use self::exports::{Exports, Redemption};
 use self::imports::Imports;

@@ -1,12 +1,14 @@
 //! The state that all parts of a session share: the other node, what it is charged, and the timer.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use super::exports::TokenIssuer;
 use crate::handshake::SessionInfo;
-use crate::lazy_box::LazyBox;
+use crate::lazy_box::{Empty, LazyBox};
 use crate::link::SessionLink;
 use crate::memory::{MemoryAccount, Permit, Quota, Resource};
-use crate::rpc::holder::Dial;
+use crate::rpc::holder::{Dial, HostCredential};
 use crate::statistics::MeanLatency;
 use crate::time::Timer;
 use crate::{LimitError, NodeId, ObjectId, Time};
@@ -48,16 +50,31 @@ pub(in crate::rpc) struct Peer {
     /// Fires at `advance_at` or at the link's deadline, whichever is earlier.
     pub(super) timer: Timer,
     pub(super) is_issuer: bool,
+    pub(in crate::rpc) extras: LazyBox<PeerExtras>,
     /// The latest time of issue among the certificates of an unconfirmed session. Its first message is no older.
     pub(super) first_message_bound: Option<Time>,
     /// Until when the peer backs off, because this node has refused one of its calls as overloaded.
     pub backoff_end: Time,
     /// Until when the waits for the peer end at once if it is silent, because a gift waits for one of its handlers.
     pub interrupted_until: Time,
-    /// These three are only reported in [`PeerStatistics`](crate::PeerStatistics).
-    pub name: LazyBox<String>,
+    /// These two are only reported in [`PeerStatistics`](crate::PeerStatistics).
     pub outgoing_latency: MeanLatency,
     pub incoming_latency: MeanLatency,
+}
+
+/// What only the sessions of a node with a name or a state directory have.
+#[derive(Default)]
+pub(in crate::rpc) struct PeerExtras {
+    /// It is only reported.
+    pub name: String,
+    /// For this node's objects.
+    pub(super) token_issuer: Option<Box<TokenIssuer>>,
+    /// For the peer's objects: its latest one.
+    pub credential: Option<Arc<HostCredential>>,
+}
+
+impl Empty for PeerExtras {
+    const EMPTY: &'static Self = &Self { name: String::new(), token_issuer: None, credential: None };
 }
 
 impl Peer {
@@ -76,10 +93,10 @@ impl Peer {
             advance_at: Time::MAX,
             timer: Timer::default(),
             is_issuer: false,
+            extras: LazyBox::default(),
             first_message_bound: None,
             backoff_end: Time::ZERO,
             interrupted_until: Time::ZERO,
-            name: LazyBox::default(),
             outgoing_latency: MeanLatency::default(),
             incoming_latency: MeanLatency::default(),
         }
@@ -91,6 +108,10 @@ impl Peer {
 
     pub fn quota(&self) -> Option<&Quota> {
         self.permit.as_ref().map(Permit::quota)
+    }
+
+    pub fn get_credential(&self) -> Option<&Arc<HostCredential>> {
+        self.extras.credential.as_ref()
     }
 
     pub fn is_ended(&self) -> bool {

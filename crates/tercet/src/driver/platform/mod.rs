@@ -6,6 +6,7 @@ mod interfaces;
 #[cfg(target_os = "linux")]
 mod linux;
 mod resolver;
+mod state_directory;
 mod system;
 mod udp;
 mod wall_clock;
@@ -13,9 +14,10 @@ mod wall_clock;
 use std::fmt::Debug;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::BufMut;
 use tercet_proto::{DatagramError, Entropy, Transmit};
@@ -47,6 +49,16 @@ pub trait Platform: Debug + Send + Sync {
     /// Returns how many descriptors the process may open.
     fn descriptor_limit(&self) -> usize;
 
+    /// Locks the directory at `path`, after creating it. Fails with [`io::ErrorKind::WouldBlock`] while it is locked.
+    fn open_state_directory(&self, path: &Path) -> io::Result<Box<dyn StateDirectory>> {
+        Ok(Box::new(state_directory::LockedDirectory::open(path)?))
+    }
+
+    /// Returns the time since the Unix epoch. Only a node with a state directory reads it.
+    fn read_wall_clock(&self) -> Duration {
+        UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
     /// Returns the heap's free pages to the operating system, in the background.
     fn trim_heap(&self) {}
 
@@ -64,6 +76,21 @@ pub trait Platform: Debug + Send + Sync {
     fn to_runtime_instant(&self, instant: Instant) -> Instant {
         instant
     }
+}
+
+/// A locked directory with one file. Dropping it releases the lock. The node has one operation under way at a time.
+pub trait StateDirectory: Send + Sync {
+    /// Returns bytes that are the same at each start, and differ for a copy of the directory.
+    fn get_identity(&self) -> Vec<u8>;
+
+    /// Reads the file, if it exists.
+    fn read(&self) -> BoxFuture<io::Result<Option<Vec<u8>>>>;
+
+    /// Durably appends to the file, which [`replace`](Self::replace) has written. A crash or an error can leave any prefix.
+    fn append(&self, bytes: Vec<u8>) -> BoxFuture<io::Result<()>>;
+
+    /// Atomically and durably creates or replaces the file.
+    fn replace(&self, bytes: Vec<u8>) -> BoxFuture<io::Result<()>>;
 }
 
 /// The sockets of a node, which share one port.

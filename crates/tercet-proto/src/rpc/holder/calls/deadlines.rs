@@ -150,6 +150,7 @@ impl Tables {
         if list.first_unsent() == Some(id)
             && list.find_first_pending(|id| self.calls.entries[id].is_pending()) > *position
             && self.references[*reference].is_confirmed()
+            && !self.references[*reference].is_restoring
         {
             self.outbox.push(Task::UpdateCall(*reference, *position, CallUpdate::CheckRetention(terms.timeout())));
         }

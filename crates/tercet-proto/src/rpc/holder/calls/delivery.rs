@@ -8,7 +8,7 @@ use super::Channel;
 use crate::io::SessionKey;
 use crate::rpc::call_terms::CallEvent;
 use crate::rpc::holder::call::{Content, Delivery, ExecutionBound};
-use crate::rpc::ids::Position;
+use crate::rpc::ids::{DependencyRelease, Position};
 use crate::rpc::message::MAX_INLINE_BYTES;
 use crate::rpc::partition::{Tables, Task};
 use crate::rpc::session::StreamOwner;
@@ -117,6 +117,28 @@ impl Tables {
         credit
     }
 
+    /// Ends the sent calls of a reference that outlasts its session. Later calls and gifts treat them as refused, since they
+    /// may never have run. Returns false and changes nothing if that breaks the reference, because nobody reads an error.
+    pub fn end_lost_calls(&mut self, reference: ReferenceId, cause: &SessionError) -> bool {
+        let list = &mut self.references[reference].calls;
+        let ids: Vec<_> = list.sent().collect();
+        if ids.iter().any(|&id| self.calls[id].terms.is_ignored()) {
+            return false;
+        }
+        // Only the host has known which gifts its drops affect.
+        if std::mem::take(&mut list.has_drops) {
+            list.record_lost_call(Position(0), DependencyRelease::NONE);
+        }
+        list.blocker = None;
+        for id in ids {
+            let call = &self.calls[id];
+            self.references[reference].calls.record_lost_call(call.position, call.terms.get_dependency_release());
+            self.unlist_call(id);
+            self.end_call(id, Err(CallError::OutcomeUnknown(UnknownReason::SessionEnded(cause.clone()))));
+        }
+        true
+    }
+
     /// Cancels the running calls of a broken reference that no timeout would end.
     pub fn abandon_unlimited_calls(&mut self, reference: ReferenceId, error: &ReferenceError) {
         let ids = self.references[reference].calls.sent().filter(|&id| self.calls[id].deadline() == Time::MAX);
@@ -165,12 +187,15 @@ impl Tables {
         }
     }
 
-    /// Reports an unknown outcome for the awaited calls of `reference`. They still run, in order, if `peer` returns.
+    /// Reports an unknown outcome for the awaited calls of `reference`. They still run, in order, if `peer` returns. The
+    /// unsent calls of a restorable reference wait for it, or for its successor.
     pub fn handle_closed_port(&mut self, reference: ReferenceId, peer: &PeerDescription) {
+        let is_restorable = self.references[reference].is_restorable();
+        self.set_restoring(reference, is_restorable);
         let list = &self.references[reference].calls;
         let error = StreamError::Broken(ReferenceError::Session(SessionError::PortClosed(Box::new(peer.clone()))));
-        for id in list.sent().chain(list.unsent()).filter(|&id| !self.calls[id].terms.is_detached()).collect::<Vec<_>>()
-        {
+        let ids = list.sent().chain(list.unsent().take_while(|_| !is_restorable));
+        for id in ids.filter(|&id| !self.calls[id].terms.is_detached()).collect::<Vec<_>>() {
             self.abandon_call(id, UnknownReason::PortClosed(Box::new(peer.clone())), &error);
         }
     }

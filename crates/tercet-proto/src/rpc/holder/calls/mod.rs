@@ -174,7 +174,8 @@ impl Tables {
             content.gifts.into_iter().for_each(|gift| self.release_gift(gift));
         }
         // A broken reference already fails its later calls and gifts.
-        let is_dropped = reason.is_some_and(|reason| !matches!(reason, RejectReason::BrokenReference(_)));
+        let is_dropped = reason.is_some_and(|reason| !matches!(reason, RejectReason::BrokenReference(_)))
+            || matches!(result, Err(CallError::OutcomeUnknown(UnknownReason::SessionEnded(_))));
         self.calls[id].as_prerequisite.iter().for_each(|prerequisite| prerequisite.record_end(is_dropped));
         let is_unknown = matches!(result, Err(CallError::OutcomeUnknown(_)));
         self.break_promise(id, if is_unknown { ExecutionBound::None } else { ExecutionBound::NONE_STARTED });

@@ -99,6 +99,7 @@ pub(in crate::rpc) enum Source {
     LocalGift,
     Lookup,
     Certificate,
+    Restoration,
 }
 
 impl Export {
@@ -170,7 +171,10 @@ impl Export {
     pub fn resolve(&mut self, context: &Context) -> bool {
         let is_promise = self.is_promise();
         if is_promise {
-            self.state = State::Unconfirmed { deadline: context.now() + context.config().handoff_timeout };
+            // A restoration waits for its turn at the loader, which has a timeout of its own.
+            let timeout =
+                if self.source == Source::Restoration { Duration::MAX } else { context.config().handoff_timeout };
+            self.state = State::Unconfirmed { deadline: context.now() + timeout };
         }
         is_promise
     }
@@ -248,8 +252,11 @@ impl Export {
         if let (State::Confirmed | State::Open, Some(object)) = (&self.state, object) {
             let interface =
                 if self.source == Source::Lookup { object.options.interface.to_string() } else { String::new() };
-            let (object_number, is_open) = (object.key.0, matches!(self.state, State::Open));
+            let (object_number, is_open) = (object.get_number(), matches!(self.state, State::Open));
             context.register_issuer();
+            if object.get_object_key().is_some() {
+                super::exports::send_token(context, self, self.number);
+            }
             if context.tables.phase != Phase::Running {
                 context.send(&ImportFrame::Draining);
             }
@@ -326,7 +333,7 @@ impl Export {
         let was_unconfirmed = matches!(self.state, State::Unconfirmed { .. });
         self.state = State::Broken(Box::new(error.clone()));
         if self.release.is_none() {
-            if was_unconfirmed && matches!(self.source, Source::Lookup | Source::Certificate) {
+            if was_unconfirmed && matches!(self.source, Source::Lookup | Source::Certificate | Source::Restoration) {
                 log_refusal(context, &error);
             }
             let first_unstarted = is_proof.then_some(first_unstarted);
@@ -483,6 +490,6 @@ pub(super) fn refuse_reference(
 fn log_refusal(context: &Context, error: &ReferenceError) {
     // The gift of a promise is refused whenever it loses a race or its result is hosted elsewhere, and then continues.
     if *error != ReferenceError::PipelineFailed {
-        crate::log_limited!(INFO, peer = %context.peer.node_id, %error, "refused a certificate or a lookup");
+        crate::log_limited!(INFO, peer = %context.peer.node_id, %error, "refused a certificate, a lookup or a restore token");
     }
 }

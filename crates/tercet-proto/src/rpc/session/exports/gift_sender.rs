@@ -23,7 +23,7 @@ pub(super) struct Placeholder {
 impl Exports {
     /// In the loopback session: creates the first reference to `object`.
     pub fn host_object(&mut self, context: &mut Context, object: Arc<Object>) -> ReferenceId {
-        let (id, number) = imports::insert_local(context, object.key.0);
+        let (id, number) = imports::insert_local(context, object.get_number());
         let export = self.insert(context, number, Source::LocalGift, None);
         export.expect("the loopback session has no limits").set_object(object);
         context.register_issuer();

@@ -72,7 +72,16 @@ impl Exports {
             ExportFrame::Revoke { revoker, last_expiry, serials } => {
                 self.ledger.revoke(context, revoker, last_expiry, &serials.0)
             }
-            ExportFrame::KeepOpen(is_kept_open) => self.is_kept_open = is_kept_open,
+            ExportFrame::KeepOpen(is_kept_open) => {
+                self.is_kept_open = is_kept_open;
+                super::offer_restoration(context);
+            }
+            ExportFrame::Restore { reference, token } => {
+                self.claim_holder_number(reference)?;
+                if let Err(error) = self.start_restoration(context, reference, token) {
+                    refuse_reference(context, reference, error, true);
+                }
+            }
             ExportFrame::Issued(history) => {
                 let max_expiry = context.now() + context.config().certificate_ttl;
                 self.awaited_certificates.get_or_insert_default().record_report(history, max_expiry);

@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use super::Context;
+use super::restoration::{log_revocation, name_revoker};
 use crate::rpc::certificate::Claims;
 use crate::rpc::frame::NumberBlock;
 use crate::rpc::ids::Serial;
@@ -139,10 +140,10 @@ impl Ledger {
             if records.groups.len() >= 2 * records.purged_group_count + MIN_GROUP_GROWTH {
                 records.purge_groups();
             }
-            let entry = records.groups.entry(*revoker).or_default();
-            let group = entry.upgrade().unwrap_or_else(RevocationGroup::new);
-            *entry = Arc::downgrade(&group);
-            rights.add_group(group);
+            rights.add_group(RevocationGroup::open(
+                records.groups.entry(*revoker).or_default(),
+                name_revoker(context, *revoker),
+            ));
         }
         Ok(())
     }
@@ -163,8 +164,11 @@ impl Ledger {
             }
         }
         let group = records.groups.remove(&revoker).and_then(|group| group.upgrade());
-        let revocation = Arc::new(Revocation { issuer: context.address(), revoker });
-        records.pending_revocations.push_front((revocation, group.map(|group| group.revoke()).unwrap_or_default()));
+        let (revocation, members) = (Revocation::new(context.address(), revoker), group.map(|group| group.revoke()));
+        if let Some(restored_members) = log_revocation(context, &revocation).filter(|members| !members.is_empty()) {
+            records.pending_revocations.push_front((revocation.clone(), restored_members));
+        }
+        records.pending_revocations.push_front((revocation, members.unwrap_or_default()));
         self.continue_revocations(context);
     }
 

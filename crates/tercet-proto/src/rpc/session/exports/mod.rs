@@ -7,6 +7,7 @@ mod inputs;
 mod ledger;
 mod redemption;
 mod reply;
+mod restoration;
 mod teardown;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,6 +18,8 @@ use derive_more::{Add, Sub};
 use self::drain::AwaitedCertificates;
 pub(super) use self::drain::compute_last_issue;
 pub(in crate::rpc) use self::redemption::Redemption;
+pub use self::restoration::RestoreRequest;
+pub(super) use self::restoration::{TokenIssuer, offer_restoration, send_token};
 use super::Context;
 use super::call_queue::IncomingCall;
 use super::drop_log::DROP_BYTES;
@@ -239,7 +242,7 @@ impl Exports {
     #[inline]
     pub(super) fn advance(&mut self, context: &mut Context) -> Time {
         let has_work = self.ledger.continue_revocations(context) | self.continue_teardown(context);
-        let teardown_at = if has_work { context.now() } else { Time::MAX };
+        let teardown_at = if has_work { context.now() } else { self.renew_tokens(context) };
         self.later_ready.free_if_empty();
         let purge_at = self.ledger.purge(context.now(), context.config().certificate_ttl);
         let expiry = self.awaited_certificates.as_mut().and_then(|awaited| awaited.advance(&self.ledger, context));

@@ -134,7 +134,7 @@ impl Exports {
         self.restore_export(reference);
         let result = self.update(context, reference, |parent, context| {
             parent.record_redemption();
-            if !names_promise && parent.object.as_ref().is_some_and(|own| own.key.0 != object.number) {
+            if !names_promise && parent.object.as_ref().is_some_and(|own| own.get_number() != object.number) {
                 return Err(ReferenceError::InvalidCertificate);
             }
             admission.map(|()| parent.add_fork(context, request))

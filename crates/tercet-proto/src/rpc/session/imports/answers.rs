@@ -1,7 +1,7 @@
 //! The host's answers to presentations and calls.
 
 use super::descriptors::{abandon_speculation, handle_resolve, receive_references, refuse_message, resolve_promise};
-use super::{Context, find_number, issuer, notify_watchers};
+use super::{Context, find_number, issuer, notify_watchers, restoration};
 use crate::rpc::frame::{ExportFrame, ImportFrame, encode_with_prefix};
 use crate::rpc::holder::{Capability, ExecutionBound, State};
 use crate::rpc::ids::{CallName, DependencyRelease, Position};
@@ -23,6 +23,9 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
             let reference = &mut tables.references[id];
             match reference.state {
                 State::Confirmed { is_open: false } => reference.calls.blocker = None,
+                State::Confirmed { .. } if reference.import.is_unconfirmed => {
+                    reference.object = context.peer.create_object_id(object_number);
+                }
                 State::Waiting | State::Unconfirmed { .. } => {
                     let is_lookup = matches!(reference.handoff.capability, Some(Capability::Uri(_)));
                     reference.interface = (is_lookup && !interface.is_empty()).then(|| interface.into());
@@ -33,6 +36,9 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
             }
             imports.unconfirmed_count -= u32::from(std::mem::take(&mut reference.import.is_unconfirmed));
             tables.confirm_reference(id, is_open);
+            if tables.references[id].is_restoring {
+                restoration::finish_restoration(context, id);
+            }
         }
         ImportFrame::Break { reference, error, first_unstarted } => {
             let id = *imports.entries.get(&reference)?;
@@ -42,6 +48,9 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
                     ReferenceError::CallDropped | ReferenceError::IncompleteCall | ReferenceError::Limit(_)
                 );
             match first_unstarted {
+                // The end of the session follows.
+                _ if error == ReferenceError::Session(SessionError::Shutdown)
+                    && tables.references[id].is_restorable() => {}
                 Some(position) if is_truncation => truncate_import(context, id, position, error),
                 Some(position) => fail_import(context, id, error, ExecutionBound::FirstUnstarted(position)),
                 None => fail_import(context, id, error, ExecutionBound::OnlyFirstMessage),
@@ -88,7 +97,9 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
                 .outbox
                 .post_to_acceptor(context.peer.node_id, HolderMessage::DialBack { handshake, address, round_trip });
         }
-        ImportFrame::Name(name) => *context.peer.name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].into(),
+        ImportFrame::Name(name) => context.peer.extras.name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].into(),
+        ImportFrame::RestoreCredential(frame) => restoration::store_credential(context, *frame)?,
+        ImportFrame::RestoreToken { reference, token } => restoration::store_token(context, reference, token)?,
         ImportFrame::Draining if imports.is_draining => {}
         ImportFrame::Draining => {
             imports.is_draining = true;

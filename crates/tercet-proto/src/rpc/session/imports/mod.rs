@@ -5,6 +5,7 @@ mod descriptors;
 mod host_clock;
 mod issuer;
 mod presentation;
+mod restoration;
 mod sending;
 mod wormhole;
 
@@ -15,6 +16,8 @@ pub(super) use self::descriptors::{receive_references, refuse_message};
 pub(in crate::rpc) use self::host_clock::await_host_clock;
 pub(in crate::rpc) use self::issuer::{bind_revokers, issue_certificate};
 pub(in crate::rpc) use self::presentation::{poll_handshake, present_capability};
+pub(super) use self::restoration::find_dialed_generation;
+pub(in crate::rpc) use self::restoration::restore_imports;
 pub(in crate::rpc) use self::sending::{send_calls, send_next_call};
 use super::backoff::Backoff;
 use super::{Context, StreamOwner};
@@ -155,6 +158,9 @@ pub(super) fn handle_established(context: &mut Context) {
     for &id in context.imports.entries.values() {
         context.tables.references[id].clock.record_route(context.tables.now, true);
     }
+    if let Some(generation) = find_dialed_generation(context) {
+        restore_imports(context, generation);
+    }
     let waiters = std::mem::take(&mut context.imports.waiters);
     context.imports.entries.values().chain(waiters.iter()).for_each(|&id| context.tables.outbox.schedule_reference(id));
 }
@@ -183,23 +189,32 @@ pub(super) fn advance(context: &mut Context) -> Option<Time> {
     if context.imports.is_report_incomplete && !issuer::has_unsent_gifts(context) {
         issuer::report_certificates(context, false);
     }
+    update_suspicion(context);
+    host_clock::advance_clock_wait(context)
+}
+
+#[inline]
+fn update_suspicion(context: &mut Context) {
     if context.imports.is_suspect != context.link.is_suspect() {
         context.imports.is_suspect = context.link.is_suspect();
         notify_watchers(context);
         if context.imports.is_suspect {
             // The name in a URI may lead to another process by now.
             repeat_presentations(context, |is_lookup, _| is_lookup);
+        } else if !context.peer.is_ended() {
+            restoration::resume_references(context);
         }
     }
-    host_clock::advance_clock_wait(context)
 }
 
 /// Ends the handoffs, calls and streams that wait for `peer`. Confirmed references stay, since it may be alive.
 pub(super) fn handle_closed_port(context: &mut Context, peer: &PeerDescription) {
+    update_suspicion(context);
     let error = ReferenceError::Session(SessionError::PortClosed(Box::new(peer.clone())));
     repeat_presentations(context, |is_lookup, _| is_lookup);
     for id in list_imports(context) {
-        if context.tables.references[id].import.is_unconfirmed {
+        let reference = &context.tables.references[id];
+        if reference.import.is_unconfirmed && !reference.is_restorable() {
             context.tables.report_host_failure(id);
             fail_import(context, id, error.clone(), ExecutionBound::None);
         } else {
@@ -217,7 +232,7 @@ pub(super) fn handle_closed_port(context: &mut Context, peer: &PeerDescription) 
     }
 }
 
-/// Breaks the references, placeholders and revokers of a session that has ended.
+/// Breaks the references, placeholders and revokers of a session that has ended, unless they can be restored.
 pub(super) fn fail_all(context: &mut Context, error: &ReferenceError) {
     use SessionError::*;
     repeat_presentations(context, |is_lookup, import| match error {
@@ -227,6 +242,8 @@ pub(super) fn fail_all(context: &mut Context, error: &ReferenceError) {
         ReferenceError::Session(Shutdown | PortClosed(_)) => is_lookup && import.is_session_reused,
         _ => false,
     });
+    restoration::handle_failed_handshake(context, error);
+    restoration::suspend_imports(context, error);
     let bound = match error {
         _ if context.peer.info().is_some() => ExecutionBound::None,
         ReferenceError::Session(NoUsableAddress | UnusableAddresses(_) | PeerNotAllowed(_)) => {
@@ -272,9 +289,11 @@ fn insert_import(context: &mut Context, id: ReferenceId, number: ReferenceNumber
     }
     let (session, reference) = (context.link.key(), &mut context.tables.references[id]);
     (reference.peer, reference.route) = (session, Some(Route { session, number }));
-    reference.import.is_unconfirmed = !reference.is_confirmed();
+    reference.import.is_unconfirmed = !reference.is_confirmed() || reference.is_restoring;
     reference.import.is_session_reused = context.peer.info().is_some();
-    reference.clock.record_route(context.tables.now, reference.import.is_session_reused);
+    if !reference.is_restoring {
+        reference.clock.record_route(context.tables.now, reference.import.is_session_reused);
+    }
     context.imports.unconfirmed_count += u32::from(reference.import.is_unconfirmed);
     context.imports.entries.insert(number, id);
     context.tables.outbox.schedule_reference(id);

@@ -38,7 +38,7 @@ pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Opti
         context.imports.credit.cancel_request(&mut reference.import);
     }
     let is_finished = (reference.is_unused() || reference.error().is_some()) && reference.calls.is_empty();
-    if reference.is_confirmed() {
+    if reference.is_confirmed() && !reference.import.is_unconfirmed {
         // The host learns of dropped calls, so that the fences behind them arrive.
         let next_call = CallName { reference: reference.route?.number, position: reference.calls.find_skip_position() };
         skip_to(context, id, next_call);
@@ -112,7 +112,8 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
 fn request_credit(context: &mut Context, id: ReferenceId, call: CallId) -> bool {
     let (call, reference) = (&context.tables.calls[call], &mut context.tables.references[id]);
     let must_wait = match reference.state {
-        State::Confirmed { .. } => false,
+        // A call that is not transmitted can continue at the host's successor.
+        State::Confirmed { .. } => reference.is_restoring || (context.imports.is_suspect && reference.token.is_some()),
         // Gifts and streams cannot be taken back from a callee that turns out not to be the host.
         State::Promised | State::Unconfirmed { .. } if reference.is_recallable() => {
             call.terms.has_transfer() || !call.gifts().is_empty()

@@ -1,0 +1,221 @@
+//! The references and revokers that wait for the next incarnation of their host.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Dial, HolderTimer, Origin, Reference, State};
+use crate::crypto::Secret;
+use crate::handshake::Credential;
+use crate::identity::Incarnation;
+use crate::io::SessionKey;
+use crate::memory::Quota;
+use crate::rpc::partition::{Tables, Task};
+use crate::time::Timer;
+use crate::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL, scale};
+use crate::{Address, Event, NodeId, PeerDescription, ReferenceError, ReferenceId, RevokerId, SessionError, Time};
+
+/// The interval at which a session pings a closed port.
+pub(in crate::rpc) const RETRY_INTERVAL: Duration = scale(PROBE_INTERVAL, 1, 2);
+/// In a long outage, the wait between two handshakes is this part of its duration.
+const LONG_OUTAGE_DIVISOR: u32 = 64;
+
+/// Admits a handshake with any later incarnation of a host.
+pub(in crate::rpc) struct HostCredential {
+    pub generation: HostGeneration,
+    pub incarnation: Incarnation,
+    pub addresses: Vec<Address>,
+    pub identifier: Vec<u8>,
+    pub key: Secret,
+    pub expiry: Time,
+}
+
+impl HostCredential {
+    fn create_timeout_error(&self, timeout: Duration) -> ReferenceError {
+        let peer = PeerDescription::new(self.generation.host, self.addresses.clone()).into();
+        ReferenceError::RestoreTimeout { timeout, peer }
+    }
+}
+
+/// One process of a host, by its position among those of its state directory.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::rpc) struct HostGeneration {
+    pub host: NodeId,
+    pub fingerprint: [u8; 8],
+    pub number: u64,
+}
+
+impl HostGeneration {
+    /// Whether this process has started after `other` had ended, with the same state.
+    pub fn succeeds(self, other: Self) -> bool {
+        (self.host, self.fingerprint) == (other.host, other.fingerprint) && self.number > other.number
+    }
+}
+
+pub(in crate::rpc) struct RestoreToken {
+    /// It expires with the token.
+    pub credential: Arc<HostCredential>,
+    pub bytes: Box<[u8]>,
+}
+
+#[derive(Default)]
+pub(in crate::rpc) struct Restorations {
+    pub entries: BTreeMap<HostGeneration, Restoration>,
+    /// The restorations between two handshakes, by the numbers of their timers.
+    waiting: BTreeMap<u64, HostGeneration>,
+    timer_count: u64,
+}
+
+/// What this partition has held of one process of a host. One handshake at a time serves all of it.
+pub(in crate::rpc) struct Restoration {
+    pub credential: Arc<HostCredential>,
+    /// Some may have been released.
+    pub references: Vec<ReferenceId>,
+    /// Each holds a handle, and is still bound to its ended session.
+    pub revokers: Vec<(RevokerId, SessionKey)>,
+    /// The quota of the ended session.
+    pub quota: Option<Quota>,
+    /// Why that session ended.
+    cause: ReferenceError,
+    started_at: Time,
+}
+
+impl Restoration {
+    pub fn prepare_dial(&self, now: Time) -> (Dial, Credential) {
+        let HostCredential { generation, addresses, identifier, key, .. } = &*self.credential;
+        let (identifier, expected_delay) = (identifier.clone(), Duration::ZERO);
+        let dial = Dial::new(addresses.clone(), Origin::Restoration(*generation), now);
+        (dial, Credential { identifier, key: *key, expected_delay, host_incarnation: None })
+    }
+}
+
+impl Reference {
+    /// Whether it outlasts its session. One that has broken from some position on has nothing to restore.
+    #[inline]
+    pub fn is_restorable(&self) -> bool {
+        self.token.is_some()
+            && matches!(self.state, State::Confirmed { is_open: true })
+            && self.calls.truncation.is_none()
+    }
+}
+
+impl Tables {
+    /// Makes the calls and gifts of a restorable reference wait for its host, or lets them continue.
+    pub fn set_restoring(&mut self, id: ReferenceId, is_restoring: bool) {
+        if std::mem::replace(&mut self.references[id].is_restoring, is_restoring) != is_restoring {
+            self.outbox.emit(Event::ReferenceChanged(id));
+            self.outbox.schedule_reference(id);
+        }
+    }
+
+    /// Ends the placeholders of a restoring reference in time, since their recipients wait no longer.
+    #[cold]
+    pub fn limit_deferred_gifts(&mut self, id: ReferenceId) {
+        let reference = &mut self.references[id];
+        if let Some(made_at) = reference.deferred_gifts.iter().map(|deferred| deferred.gift.made_at).min() {
+            let deadline = made_at + self.config.handoff_timeout;
+            self.holder_timers.arm(&mut reference.timer, HolderTimer::Reference(id), deadline);
+        }
+    }
+
+    pub(super) fn handle_gift_timeout(&mut self, id: ReferenceId) {
+        self.references[id].timer = Timer::default();
+        self.outbox.schedule_reference(id);
+    }
+
+    /// Returns the error of a gift of a restoring reference, once its recipient waits no longer.
+    #[cold]
+    pub(super) fn find_gift_timeout(&self, reference: &Reference, made_at: Time) -> Option<ReferenceError> {
+        let token = reference.token.as_ref().filter(|_| made_at + self.config.handoff_timeout <= self.now)?;
+        Some(token.credential.create_timeout_error(self.config.handoff_timeout))
+    }
+
+    /// Returns the restoration of what the host of `credential` has issued, and starts it after `delay` if it is new.
+    pub fn open_restoration(
+        &mut self,
+        credential: &Arc<HostCredential>,
+        cause: &ReferenceError,
+        quota: Option<&Quota>,
+        delay: Duration,
+    ) -> &mut Restoration {
+        if !self.restorations.entries.contains_key(&credential.generation) {
+            self.schedule_attempt(credential.generation, self.now + delay);
+        }
+        let restoration = self.restorations.entries.entry(credential.generation).or_insert_with(|| {
+            let (references, revokers) = Default::default();
+            let (credential, quota, cause) = (credential.clone(), quota.cloned(), cause.clone());
+            Restoration { credential, references, revokers, quota, cause, started_at: self.now }
+        });
+        if restoration.credential.expiry < credential.expiry {
+            restoration.credential = credential.clone();
+        }
+        restoration
+    }
+
+    /// Forgets what the application has released. Returns whether anything still waits.
+    pub fn prune_restoration(&mut self, generation: HostGeneration) -> bool {
+        let Some(restoration) = self.restorations.entries.get_mut(&generation) else { return false };
+        restoration.references.retain(|&id| self.references.get(id).is_some_and(Reference::is_confirmed));
+        let unused = restoration.revokers.extract_if(.., |(id, _)| self.revokers.is_abandoned(*id)).collect::<Vec<_>>();
+        let is_needed = restoration.references.len() + restoration.revokers.len() > 0;
+        unused.into_iter().for_each(|(id, _)| self.release_revoker(id));
+        if !is_needed {
+            self.restorations.entries.remove(&generation);
+        }
+        is_needed
+    }
+
+    /// Schedules the next handshake, or gives up once the tokens have expired.
+    pub fn retry_restoration(&mut self, generation: HostGeneration, add_jitter: impl FnOnce(Duration) -> Duration) {
+        let Some(restoration) = self.restorations.entries.get_mut(&generation) else { return };
+        let (outage, expiry) = (self.now - restoration.started_at, restoration.credential.expiry);
+        if expiry <= self.now {
+            let error = restoration.credential.create_timeout_error(outage);
+            return self.fail_restoration(generation, &error);
+        }
+        let delay = outage.clamp(INITIAL_TIMEOUT, RETRY_INTERVAL).max(outage / LONG_OUTAGE_DIVISOR);
+        self.schedule_attempt(generation, expiry.min(self.now + add_jitter(delay)));
+    }
+
+    fn schedule_attempt(&mut self, generation: HostGeneration, due_at: Time) {
+        let Restorations { waiting, timer_count, .. } = &mut self.restorations;
+        *timer_count += 1;
+        waiting.insert(*timer_count, generation);
+        self.holder_timers.arm(&mut Timer::default(), HolderTimer::Restoration(*timer_count), due_at);
+    }
+
+    pub fn handle_restoration_timeout(&mut self, number: u64) {
+        if let Some(generation) = self.restorations.waiting.remove(&number) {
+            self.outbox.push(Task::AttemptRestoration(Box::new(generation)));
+        }
+    }
+
+    /// Ends all restorations, since no timer runs after the node has closed.
+    pub fn close_restorations(&mut self) {
+        while let Some(&generation) = self.restorations.entries.keys().next() {
+            self.fail_restoration(generation, &ReferenceError::Session(SessionError::LocalShutdown));
+        }
+    }
+
+    /// Handles the refusal of the credential by this incarnation of the host.
+    pub fn refuse_restoration(&mut self, generation: HostGeneration, incarnation: Incarnation) {
+        let Some(Restoration { credential, cause, .. }) = self.restorations.entries.get(&generation) else { return };
+        let error = if incarnation == credential.incarnation { cause.clone() } else { ReferenceError::RestoreRefused };
+        self.fail_restoration(generation, &error);
+    }
+
+    pub fn fail_restoration(&mut self, generation: HostGeneration, error: &ReferenceError) {
+        let Some(Restoration { references, revokers, .. }) = self.restorations.entries.remove(&generation) else {
+            return;
+        };
+        for id in references {
+            if self.references.contains_key(id) {
+                self.fail_unrouted(id, error.clone());
+            }
+        }
+        for (id, session) in revokers {
+            self.unbind_revoker(id, session, Some(error));
+            self.release_revoker(id);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! The revocations and evictions that a restore token must not outlive.
+//!
+//! Tokens and entries are ordered by [`Stamp`]s, which no clock affects. Removing an entry raises a horizon, below which
+//! every token that the entry could have affected is refused. So neither a wrong clock nor the limit can revive a right.
+
+use std::hash::{Hash, RandomState};
+
+use hashlink::LinkedHashMap;
+
+use super::WallTime;
+use crate::identity::Incarnation;
+use crate::wire::wire_struct;
+use crate::{NodeId, RevokerId};
+
+/// A position in the history of a state directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::rpc) struct Stamp {
+    /// Counts the processes that have opened the directory.
+    pub generation: u64,
+    /// Counts the entries that this process has made.
+    pub sequence: u64,
+}
+
+wire_struct!(Stamp { generation, sequence });
+
+/// Names a revoker in every session of its giver, with every incarnation of the host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(in crate::rpc) struct RevokerName {
+    pub giver: NodeId,
+    pub incarnation: Incarnation,
+    pub partition: u8,
+    pub id: RevokerId,
+}
+
+wire_struct!(RevokerName { giver, incarnation, partition, id });
+
+/// Ends the tokens of its subject that have an earlier stamp.
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    pub stamp: Stamp,
+    /// When those tokens have expired.
+    pub expiry: WallTime,
+}
+
+wire_struct!(Entry { stamp, expiry });
+
+/// The entries of one kind, oldest first.
+#[derive(smart_default::SmartDefault)]
+pub(super) struct EntryTable<K> {
+    /// Peers choose the keys, so the hash function is keyed.
+    entries: LinkedHashMap<K, Entry, RandomState>,
+    /// No removed entry has a later stamp.
+    pub horizon: Stamp,
+}
+
+impl<K: Copy + Eq + Hash> EntryTable<K> {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (K, Entry)> {
+        self.entries.iter().map(|(&subject, &entry)| (subject, entry))
+    }
+
+    pub fn insert(&mut self, subject: K, entry: Entry, max_count: usize) {
+        self.entries.insert(subject, entry);
+        while self.len() > max_count {
+            self.remove_oldest();
+        }
+    }
+
+    pub fn remove_expired(&mut self, now: WallTime) {
+        while self.entries.front().is_some_and(|(_, entry)| entry.expiry <= now) {
+            self.remove_oldest();
+        }
+    }
+
+    /// Whether `subject` has an entry that ends a token with `stamp`.
+    pub fn ends_token(&self, subject: &K, stamp: Stamp) -> bool {
+        self.entries.get(subject).is_some_and(|entry| stamp < entry.stamp)
+    }
+
+    fn remove_oldest(&mut self) {
+        if let Some((_, entry)) = self.entries.pop_front() {
+            self.horizon = self.horizon.max(entry.stamp);
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! What a host needs so that references to its persistent objects survive its restart (`docs/persistence.md`).
+//!
+//! The host stores nothing for a reference: its holder keeps a token. The state directory has only what ends tokens early.
+
+mod key;
+mod log;
+mod state_file;
+#[cfg(test)]
+mod tests;
+mod token;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+pub use self::key::{ObjectKey, ObjectKeyError};
+pub(super) use self::log::RevokerName;
+use self::log::{Entry, Stamp};
+pub use self::state_file::StateFileError;
+use self::state_file::{Contents, Record, encode_block};
+use self::token::StateKeys;
+pub(super) use self::token::{MAX_TOKEN_BYTES, TokenClaims, TokenPeriod};
+use super::node::{GroupMembers, RevocationGroup, Rights, lock};
+use super::partition::Revocation;
+use crate::crypto::{Secret, Tag};
+use crate::{Config, Entropy, NodeId, NodeKey, ReferenceError, SessionError, Time, log_line};
+
+/// The time since the Unix epoch.
+type WallTime = Duration;
+
+/// The file is rewritten once it has this many records more than twice its live entries.
+const MIN_OBSOLETE_RECORDS: usize = 4096;
+/// Unused groups are removed whenever the number of groups has doubled, and grown by this many.
+const MIN_GROUP_GROWTH: usize = 1024;
+
+/// The contents of a node's state directory, which its partitions share. The driver performs the writes.
+pub struct StoredState {
+    pub(super) keys: StateKeys,
+    pub(super) token_lifetime: Duration,
+    max_entry_count: usize,
+    log: Mutex<Log>,
+}
+
+#[derive(Default)]
+struct Log {
+    contents: Contents,
+    sequence: u64,
+    /// The wall clock at [`Time::ZERO`]. It only rises.
+    wall_origin: WallTime,
+    /// The records that the next write appends.
+    unwritten: Vec<Record<'static>>,
+    /// The revocations that the next write confirms.
+    waiters: Vec<Arc<Revocation>>,
+    /// The file's records and last checksum. Absent if the next write must replace the file.
+    file: Option<(usize, Tag)>,
+    /// The revokers of restored references.
+    groups: BTreeMap<RevokerName, Weak<RevocationGroup>>,
+    /// The number of groups after their last purge.
+    purged_group_count: usize,
+}
+
+/// Bytes for the state directory's file. Pass it to [`Endpoint::finish_state_write`](crate::Endpoint::finish_state_write).
+#[must_use]
+pub struct StateWrite {
+    /// The bytes to write. The driver may take them.
+    pub bytes: Vec<u8>,
+    /// Whether they atomically replace the file. Otherwise they are appended.
+    pub is_replacement: bool,
+    /// It covers the evictions whose [`StoredState::record_eviction`] has returned at most this.
+    pub sequence: u64,
+    pub(super) waiters: Vec<Arc<Revocation>>,
+}
+
+impl StoredState {
+    /// Starts the next generation of a directory's `file`. Its first write must be durable before the node reads a packet.
+    ///
+    /// Without a file, or with that of another `directory_identity`, the state has a new ID, and accepts no earlier token.
+    pub fn open(
+        file: Option<&[u8]>,
+        directory_identity: &[u8],
+        key: &NodeKey,
+        config: &Config,
+        mut entropy: Entropy,
+    ) -> Result<Self, StateFileError> {
+        let max_entry_count = config.max_logged_revocations;
+        let (mut contents, is_torn) = match file.map(|file| Contents::decode_file(file, max_entry_count)).transpose()? {
+            Some(decoded) if decoded.0.directory_identity == directory_identity => decoded,
+            decoded => {
+                if decoded.is_some() {
+                    log_line!(WARN, "the state directory is a copy, so no earlier reference can be restored");
+                }
+                let (state_id, directory_identity) = (entropy.generate_bytes(), directory_identity.to_vec());
+                (Contents { state_id, directory_identity, ..Contents::default() }, false)
+            }
+        };
+        contents.generation = contents.generation.saturating_add(1);
+        // The block may have been confirmed, and damaged later.
+        if is_torn {
+            log_line!(
+                WARN,
+                "the last block of the state directory is invalid, so no earlier reference can be restored"
+            );
+            contents.evictions.horizon = Stamp { generation: contents.generation, sequence: 0 };
+        }
+        let keys = StateKeys::new(key, contents.state_id);
+        let log = Mutex::new(Log { wall_origin: contents.high_water_mark, contents, ..Log::default() });
+        Ok(Self { keys, token_lifetime: config.restore_token_lifetime, max_entry_count, log })
+    }
+
+    /// Reports the time since the Unix epoch at `now`, and removes the expired entries. A step backwards is ignored.
+    pub fn advance_wall_clock(&self, now: Time, wall_time: Duration) {
+        let log = &mut *lock(&self.log);
+        log.raise_wall_clock(now, wall_time);
+        let wall_time = log.to_wall_time(now);
+        log.contents.revocations.remove_expired(wall_time);
+        log.contents.evictions.remove_expired(wall_time);
+    }
+
+    /// Ends the tokens that `peer` has now. Returns the [`StateWrite::sequence`] from which that is durable.
+    pub fn record_eviction(&self, now: Time, peer: NodeId) -> u64 {
+        let mut log = lock(&self.log);
+        self.append_record(&mut log, now, |entry| Record::Eviction { peer, entry });
+        log.sequence
+    }
+
+    /// Returns what must be written next. Call it only once the previous write has finished.
+    pub fn poll_write(&self, now: Time) -> Option<StateWrite> {
+        let log = &mut *lock(&self.log);
+        let max_record_count = 2 * log.contents.count_entries() + MIN_OBSOLETE_RECORDS;
+        log.file.take_if(|(record_count, _)| *record_count + log.unwritten.len() > max_record_count);
+        if log.file.is_some() && log.unwritten.is_empty() {
+            return None;
+        }
+        log.contents.high_water_mark = log.to_wall_time(now);
+        let (records, mut bytes, is_replacement) = (std::mem::take(&mut log.unwritten), Vec::new(), log.file.is_none());
+        if let Some((record_count, checksum)) = &mut log.file {
+            *record_count += records.len() + 1;
+            let mark = Record::HighWaterMark(log.contents.high_water_mark);
+            encode_block(records.into_iter().chain([mark]), checksum, &mut bytes);
+        } else {
+            bytes = log.contents.encode_file(&mut log.file.insert((log.contents.count_entries(), Tag::default())).1);
+        }
+        Some(StateWrite { bytes, is_replacement, sequence: log.sequence, waiters: std::mem::take(&mut log.waiters) })
+    }
+
+    /// The end of the file is unknown after a failed write, so the next one replaces it.
+    pub(super) fn record_failed_write(&self, write: StateWrite) {
+        let mut log = lock(&self.log);
+        log.file = None;
+        log.waiters.extend(write.waiters);
+    }
+
+    /// Logs a revocation, and delays its confirmation until that is durable. Returns the restored exports that it ends.
+    ///
+    /// The revoker's other groups must be closed already, so that no later token names it.
+    pub(super) fn record_revocation(&self, now: Time, revoker: RevokerName, waiter: &Arc<Revocation>) -> GroupMembers {
+        let mut log = lock(&self.log);
+        let group = log.groups.remove(&revoker).and_then(|group| group.upgrade());
+        let members = group.map(|group| group.revoke()).unwrap_or_default();
+        self.append_record(&mut log, now, |entry| Record::Revocation { revoker, entry });
+        match log.waiters.len() < self.max_entry_count {
+            true => log.waiters.push(waiter.clone()),
+            false => waiter.withhold_confirmation(),
+        }
+        members
+    }
+
+    pub(super) fn start_period(&self, now: Time) -> TokenPeriod {
+        let log = lock(&self.log);
+        TokenPeriod { stamp: log.get_stamp(), started_at: log.to_wall_time(now), lifetime: self.token_lifetime }
+    }
+
+    /// Returns the key of a handshake's credential, if this incarnation accepts the tokens of `period`.
+    pub(super) fn authorize(&self, now: Time, holder: NodeId, period: TokenPeriod) -> Option<Secret> {
+        let is_valid = lock(&self.log).accepts_period(now, period);
+        is_valid.then(|| self.keys.compute_credential_key(holder, period))
+    }
+
+    /// Returns the rights that `claims` restore. From then on, a revocation closes their groups.
+    pub(super) fn admit_token(
+        &self,
+        now: Time,
+        holder: NodeId,
+        claims: &TokenClaims,
+    ) -> Result<Rights, ReferenceError> {
+        let (log, stamp) = (&mut *lock(&self.log), claims.period.stamp);
+        // A clock that was set back must not extend a gift by the time since the last write.
+        log.raise_wall_clock(now, claims.period.started_at);
+        let Contents { revocations, evictions, .. } = &log.contents;
+        let lifetime = claims.gift_expiry.map_or(Duration::MAX, |expiry| expiry.saturating_sub(log.to_wall_time(now)));
+        if evictions.ends_token(&holder, stamp) {
+            return Err(ReferenceError::Session(SessionError::Evicted));
+        } else if claims.revokers.iter().any(|revoker| revocations.ends_token(revoker, stamp)) {
+            return Err(ReferenceError::Revoked);
+        } else if lifetime.is_zero() {
+            return Err(ReferenceError::GiftExpired);
+        } else if !log.accepts_period(now, claims.period)
+            || (stamp < revocations.horizon && !claims.revokers.is_empty())
+        {
+            return Err(ReferenceError::RestoreRefused);
+        }
+        let mut rights = Rights::new(claims.grant.clone().lifetime(lifetime), now, claims.has_certificate);
+        claims.revokers.iter().for_each(|&revoker| rights.add_group(log.open_group(revoker)));
+        Ok(rights)
+    }
+
+    fn append_record(&self, log: &mut Log, now: Time, create_record: impl FnOnce(Entry) -> Record<'static>) {
+        log.sequence += 1;
+        let record =
+            create_record(Entry { stamp: log.get_stamp(), expiry: log.to_wall_time(now) + self.token_lifetime });
+        log.contents.apply_record(&record, self.max_entry_count);
+        // A disk that lags this far gets the entries in one replacement.
+        if log.unwritten.len() == self.max_entry_count {
+            (log.unwritten, log.file) = (Vec::new(), None);
+        }
+        log.unwritten.push(record);
+    }
+}
+
+impl Log {
+    fn get_stamp(&self) -> Stamp {
+        Stamp { generation: self.contents.generation, sequence: self.sequence }
+    }
+
+    fn raise_wall_clock(&mut self, now: Time, wall_time: WallTime) {
+        self.wall_origin = self.wall_origin.max(wall_time.saturating_sub(now - Time::ZERO));
+    }
+
+    fn to_wall_time(&self, time: Time) -> WallTime {
+        self.wall_origin + (time - Time::ZERO)
+    }
+
+    /// The calls of this generation's references may still run, and a restored one could overtake them.
+    fn accepts_period(&self, now: Time, TokenPeriod { stamp, started_at, lifetime }: TokenPeriod) -> bool {
+        stamp.generation < self.contents.generation
+            && self.contents.evictions.horizon <= stamp
+            && self.to_wall_time(now) < started_at.saturating_add(lifetime)
+    }
+
+    fn open_group(&mut self, revoker: RevokerName) -> Arc<RevocationGroup> {
+        if self.groups.len() >= 2 * self.purged_group_count + MIN_GROUP_GROWTH {
+            self.groups.retain(|_, group| group.strong_count() > 0);
+            self.purged_group_count = self.groups.len();
+        }
+        RevocationGroup::open(self.groups.entry(revoker).or_default(), Some(revoker))
+    }
+}

@@ -1,0 +1,110 @@
+//! Restore tokens, and the credential that admits the handshake in which a holder presents them.
+//!
+//! Both are a stored format, since a later release of the host must accept them.
+
+use std::time::Duration;
+
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce};
+
+use super::log::{RevokerName, Stamp};
+use super::{ObjectKey, WallTime};
+use crate::crypto::{self, Secret, TAG_BYTES, Tag};
+use crate::identity::PERSISTENT_NUMBER_BIT;
+use crate::memory::QuotaPath;
+use crate::wire::{Wire, wire_struct};
+use crate::{Grant, NodeId, NodeKey, RevokerId};
+
+const TOKEN_VERSION: u8 = 1;
+/// The longest key, grant, chain of revokers and quota path take less.
+pub(in crate::rpc) const MAX_TOKEN_BYTES: usize = 2048;
+const HEADER_BYTES: usize = 1 + size_of::<u64>();
+
+/// What the tokens share that one session receives between two renewals.
+#[derive(Clone, Copy)]
+pub(in crate::rpc) struct TokenPeriod {
+    pub stamp: Stamp,
+    pub started_at: WallTime,
+    pub lifetime: Duration,
+}
+
+wire_struct!(TokenPeriod { stamp, started_at, lifetime });
+
+/// What a token lets its holder restore.
+pub(in crate::rpc) struct TokenClaims {
+    pub period: TokenPeriod,
+    pub object_key: ObjectKey,
+    /// Its lifetime has no meaning here.
+    pub grant: Grant,
+    pub gift_expiry: Option<WallTime>,
+    pub has_certificate: bool,
+    pub revokers: Vec<RevokerName>,
+    /// The quota of the giver.
+    pub quota: QuotaPath,
+}
+
+wire_struct!(TokenClaims {
+    period, object_key, grant, gift_expiry, has_certificate,
+    revokers <= RevokerId::MAX_DEPTH,
+    quota,
+});
+
+/// The keys that follow from a node's private key and its state ID.
+pub(in crate::rpc) struct StateKeys {
+    secret: crypto::BoxedSecret,
+    /// The key outlives processes, which share no counter, so the cipher must tolerate a repeated nonce.
+    cipher: LessSafeKey,
+    /// Tells a holder that two incarnations have the same keys.
+    pub fingerprint: [u8; 8],
+}
+
+impl StateKeys {
+    pub fn new(key: &NodeKey, state_id: Tag) -> Self {
+        let secret = crypto::box_secret(&key.derive_secret("state", &state_id));
+        let cipher = crypto::create_aead_key(&AES_256_GCM_SIV, &crypto::derive_secret(&secret, "token", &[]));
+        Self { fingerprint: derive_bytes(&secret, "fingerprint", &[]), secret, cipher }
+    }
+
+    /// Returns the number that the object has in every incarnation.
+    pub fn compute_object_number(&self, key: &ObjectKey) -> u64 {
+        u64::from_be_bytes(derive_bytes(&self.secret, "object number", key.as_bytes())) | PERSISTENT_NUMBER_BIT
+    }
+
+    pub fn compute_credential_key(&self, holder: NodeId, period: TokenPeriod) -> Secret {
+        let mut input = holder.encode_to_vec();
+        period.encode(&mut input);
+        crypto::derive_secret(&self.secret, "restoration", &input)
+    }
+
+    /// `nonce` should differ between sessions.
+    pub fn seal_token(&self, holder: NodeId, nonce: u64, claims: &TokenClaims) -> Vec<u8> {
+        let mut token = Vec::with_capacity(192);
+        token.push(TOKEN_VERSION);
+        token.extend(nonce.to_be_bytes());
+        claims.encode(&mut token);
+        let (header, plaintext) = token.split_at_mut(HEADER_BYTES);
+        let tag = self.cipher.seal_in_place_separate_tag(create_nonce(header), Aad::from(holder.as_bytes()), plaintext);
+        token.extend_from_slice(tag.expect("a token is within the cipher's limit").as_ref());
+        token
+    }
+
+    /// Returns `None` unless these keys have sealed `token` for `holder`.
+    pub fn open_token(&self, holder: NodeId, token: &[u8]) -> Option<TokenClaims> {
+        if !(HEADER_BYTES + TAG_BYTES..=MAX_TOKEN_BYTES).contains(&token.len()) || token[0] != TOKEN_VERSION {
+            return None;
+        }
+        let (nonce, mut sealed) = (create_nonce(&token[..HEADER_BYTES]), token[HEADER_BYTES..].to_vec());
+        let plaintext = self.cipher.open_in_place(nonce, Aad::from(holder.as_bytes()), &mut sealed).ok()?;
+        TokenClaims::decode_exact(plaintext).ok()
+    }
+}
+
+fn create_nonce(header: &[u8]) -> Nonce {
+    let mut nonce = [0; NONCE_LEN];
+    nonce[..HEADER_BYTES].copy_from_slice(header);
+    Nonce::assume_unique_for_key(nonce)
+}
+
+fn derive_bytes(secret: &Secret, label: &str, input: &[u8]) -> [u8; 8] {
+    let output = crypto::derive_secret(secret, label, input);
+    std::array::from_fn(|index| output[index])
+}

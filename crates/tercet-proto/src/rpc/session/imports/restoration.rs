@@ -1,0 +1,133 @@
+//! Keeps the peer's restore tokens, and moves references and revokers from a session to one with the host's successor.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Context, clear_target, insert_import, issuer, list_imports};
+use crate::rpc::frame::{CredentialFrame, CredentialIdentifier, ExportFrame};
+use crate::rpc::holder::{HostCredential, HostGeneration, Origin, RETRY_INTERVAL, RestoreToken};
+use crate::rpc::ids::ReferenceNumber;
+use crate::rpc::partition::{ImportMessage, Phase, Task};
+use crate::rpc::persistence::MAX_TOKEN_BYTES;
+use crate::wire::Wire;
+use crate::{ReferenceError, ReferenceId, SessionError, Time};
+
+/// Without an address, the host cannot be dialled again.
+pub(super) fn store_credential(context: &mut Context, frame: CredentialFrame) -> Option<()> {
+    let CredentialFrame { identifier, key, fingerprint, generation, lifetime } = frame;
+    let info = context.peer.info()?;
+    let addresses = context.peer.dial.as_ref().map_or(&info.addresses, |dial| &dial.addresses);
+    let credential = HostCredential {
+        generation: HostGeneration { host: context.peer.node_id, fingerprint, number: generation },
+        incarnation: info.incarnation,
+        addresses: Some(addresses.clone()).filter(|addresses| !addresses.is_empty())?,
+        identifier: CredentialIdentifier::Restoration(identifier).encode_to_vec(),
+        key,
+        expiry: context.now() + lifetime.min(context.config().restore_token_lifetime),
+    };
+    context.peer.extras.credential = Some(Arc::new(credential));
+    Some(())
+}
+
+pub(super) fn store_token(context: &mut Context, number: ReferenceNumber, token: &[u8]) -> Option<()> {
+    let credential = context.peer.get_credential().filter(|_| token.len() <= MAX_TOKEN_BYTES)?.clone();
+    let reference = &mut context.tables.references[*context.imports.entries.get(&number)?];
+    reference.token = Some(RestoreToken { credential, bytes: token.into() });
+    Some(())
+}
+
+/// Handles the `Confirm` of a restored reference. Its old token would let a later session overtake this one's calls.
+pub(super) fn finish_restoration(context: &mut Context, id: ReferenceId) {
+    let incarnation = context.peer.info().map(|info| info.incarnation);
+    context.tables.references[id].token.take_if(|token| Some(token.credential.incarnation) != incarnation);
+    context.tables.set_restoring(id, false);
+}
+
+/// Lets the references continue that have waited for a suspect peer.
+pub(super) fn resume_references(context: &mut Context) {
+    for &id in context.imports.entries.values().filter(|_| context.peer.get_credential().is_some()) {
+        if !context.tables.references[id].import.is_unconfirmed {
+            context.tables.set_restoring(id, false);
+            context.tables.outbox.schedule_reference(id);
+        }
+    }
+}
+
+/// Takes the restorable references and the revokers out of a session that has ended with `error`.
+pub(super) fn suspend_imports(context: &mut Context, error: &ReferenceError) {
+    use SessionError::{Idle, LeaseExpired, Limit, Reset, Shutdown};
+    let ReferenceError::Session(cause @ (Reset | LeaseExpired { .. } | Shutdown | Idle | Limit(_))) = error else {
+        return;
+    };
+    if context.peer.get_credential().is_none() || context.tables.phase == Phase::Closed {
+        return;
+    }
+    // A successor that has ended a session before it gave a credential is at a limit.
+    let was_rejected = find_dialed_generation(context) == context.peer.get_credential().map(|own| own.generation);
+    let delay = if was_rejected { context.link.add_jitter(RETRY_INTERVAL) } else { Duration::ZERO };
+    for id in list_imports(context) {
+        if !context.tables.references[id].is_restorable() || !context.tables.end_lost_calls(id, cause) {
+            continue;
+        }
+        if *cause == Reset {
+            context.tables.report_host_failure(id);
+        }
+        clear_target(context, id);
+        context.tables.set_restoring(id, true);
+        if let Some(credential) = context.tables.references[id].token.as_ref().map(|token| token.credential.clone()) {
+            context.tables.open_restoration(&credential, error, context.peer.quota(), delay).references.push(id);
+        }
+    }
+    let Some((credential, issuer)) = context.peer.get_credential().zip(context.imports.issuer.as_mut()) else { return };
+    for &id in std::mem::take(&mut issuer.revokers).iter() {
+        if context.tables.revokers.retain_for_restoration(id, issuer.pending_revocations.contains(&id)) {
+            context
+                .tables
+                .open_restoration(credential, error, context.peer.quota(), delay)
+                .revokers
+                .push((id, context.link.key()));
+        }
+    }
+}
+
+/// Presents the tokens of `generation`, and binds its revokers. The session must be established with a successor.
+pub(in crate::rpc) fn restore_imports(context: &mut Context, generation: HostGeneration) {
+    let Some(restoration) = context.tables.restorations.entries.remove(&generation) else { return };
+    context.peer.extras.credential.get_or_insert(restoration.credential);
+    for id in restoration.references {
+        let held = context.tables.references.get(id).filter(|held| held.is_confirmed());
+        let Some(token) = held.and_then(|held| held.token.as_ref()).map(|token| token.bytes.clone()) else { continue };
+        let reference = context.imports.allocate_number();
+        context.send_data(&ExportFrame::Restore { reference, token: &token });
+        insert_import(context, id, reference);
+    }
+    for (revoker, ended_session) in restoration.revokers {
+        issuer::bind_revokers(context, &[revoker], None);
+        context.tables.unbind_revoker(revoker, ended_session, None);
+        if context.tables.revokers.is_revoked(revoker) == Some(true) {
+            // The successor accepts no certificate of the ended session.
+            let message =
+                ImportMessage::SendRevocation { revoker, last_expiry: Time::ZERO, serials: Default::default() };
+            context.tables.outbox.push(Task::Import(context.link.key(), message));
+        }
+        context.tables.release_revoker(revoker);
+    }
+    issuer::announce_revokers(context);
+}
+
+/// Returns the process whose successor this session is dialling.
+pub(in crate::rpc::session) fn find_dialed_generation(context: &Context) -> Option<HostGeneration> {
+    if let Origin::Restoration(generation) = context.peer.dial.as_ref()?.origin { Some(generation) } else { None }
+}
+
+/// Repeats a restoration's handshake, unless `error` is the host's answer.
+pub(super) fn handle_failed_handshake(context: &mut Context, error: &ReferenceError) {
+    use SessionError::{HandshakeTimeout, Limit, PortClosed, UnusableAddresses};
+    let Some(generation) = find_dialed_generation(context).filter(|_| context.peer.info().is_none()) else { return };
+    match error {
+        ReferenceError::Session(HandshakeTimeout { .. } | PortClosed(_) | UnusableAddresses(_) | Limit(_)) => {
+            context.tables.retry_restoration(generation, |delay| context.link.add_jitter(delay))
+        }
+        _ => context.tables.fail_restoration(generation, error),
+    }
+}

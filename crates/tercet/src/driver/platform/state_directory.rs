@@ -1,0 +1,118 @@
+//! A state directory in the file system.
+
+use std::collections::BTreeSet;
+use std::fs::{DirBuilder, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use parking_lot::Mutex;
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::Errno;
+use scopeguard::ScopeGuard;
+
+use super::{BoxFuture, StateDirectory};
+
+const LOCK_FILE: &str = "lock";
+const STATE_FILE: &str = "state";
+const NEW_STATE_FILE: &str = "state.new";
+
+/// A device and an inode.
+type DirectoryId = (u64, u64);
+
+/// An `fcntl` lock is not inherited by a forked child, unlike `flock`. But it excludes only other processes, and ends when
+/// its process closes any descriptor of the file. So the lock file of a directory in this set is never opened again.
+static LOCKED_DIRECTORIES: Mutex<BTreeSet<DirectoryId>> = Mutex::new(BTreeSet::new());
+
+/// Each operation under way has a clone, and so keeps the lock.
+#[derive(Clone)]
+pub(super) struct LockedDirectory(Arc<Files>);
+
+/// The fields are dropped in order.
+struct Files {
+    path: PathBuf,
+    identity: Vec<u8>,
+    directory: File,
+    /// Present from the first replacement on. Appends then need no free descriptor.
+    state: Mutex<Option<File>>,
+    _lock: File,
+    _registration: ScopeGuard<DirectoryId, fn(DirectoryId)>,
+}
+
+impl LockedDirectory {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        let directory = File::open(&path)?;
+        let id = directory.metadata().map(|metadata| (metadata.dev(), metadata.ino()))?;
+        if !LOCKED_DIRECTORIES.lock().insert(id) {
+            return Err(io::Error::new(io::ErrorKind::WouldBlock, "another node of this process has locked it"));
+        }
+        let _registration = scopeguard::guard(id, (|id| _ = LOCKED_DIRECTORIES.lock().remove(&id)) as fn(DirectoryId));
+        let lock = create_options().open(path.join(LOCK_FILE)).map_err(name_file(LOCK_FILE))?;
+        fcntl_lock(&lock, FlockOperation::NonBlockingLockExclusive).map_err(|errno| match errno {
+            Errno::AGAIN | Errno::ACCESS => io::Error::new(io::ErrorKind::WouldBlock, "another process has locked it"),
+            errno => name_file(LOCK_FILE)(errno.into()),
+        })?;
+        // A device number can change at a reboot. A copy has another inode, or a reused one with a later birth time.
+        let metadata = lock.metadata()?;
+        let birth_time =
+            metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+        let identity = [&metadata.ino().to_be_bytes()[..], &birth_time.as_nanos().to_be_bytes()].concat();
+        Ok(Self(Arc::new(Files { path, identity, directory, state: Mutex::default(), _lock: lock, _registration })))
+    }
+
+    fn run_blocking<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Files) -> io::Result<T> + Send + 'static,
+    ) -> BoxFuture<io::Result<T>> {
+        let files = self.0.clone();
+        Box::pin(
+            async move { tokio::task::spawn_blocking(move || operation(&files)).await?.map_err(name_file(STATE_FILE)) },
+        )
+    }
+}
+
+impl StateDirectory for LockedDirectory {
+    fn get_identity(&self) -> Vec<u8> {
+        self.0.identity.clone()
+    }
+
+    fn read(&self) -> BoxFuture<io::Result<Option<Vec<u8>>>> {
+        self.run_blocking(|files| match std::fs::read(files.path.join(STATE_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
+        })
+    }
+
+    fn append(&self, bytes: Vec<u8>) -> BoxFuture<io::Result<()>> {
+        self.run_blocking(move |files| {
+            let mut state = files.state.lock();
+            let file = state.as_mut().ok_or(io::ErrorKind::NotFound)?;
+            file.write_all(&bytes)?;
+            file.sync_data()
+        })
+    }
+
+    fn replace(&self, bytes: Vec<u8>) -> BoxFuture<io::Result<()>> {
+        self.run_blocking(move |files| {
+            let new_path = files.path.join(NEW_STATE_FILE);
+            let mut file = create_options().truncate(true).open(&new_path)?;
+            file.write_all(&bytes)?;
+            file.sync_all()?;
+            std::fs::rename(new_path, files.path.join(STATE_FILE))?;
+            *files.state.lock() = Some(file);
+            files.directory.sync_all()
+        })
+    }
+}
+
+fn create_options() -> OpenOptions {
+    OpenOptions::new().write(true).create(true).mode(0o600).clone()
+}
+
+fn name_file(name: &'static str) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("its file `{name}`: {error}"))
+}

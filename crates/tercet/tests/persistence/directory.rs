@@ -1,0 +1,110 @@
+//! State directories that are locked, replaced, damaged or unwritable.
+
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+use tercet::*;
+
+use crate::host::*;
+
+pub fn create_builder(path: &Path) -> NodeBuilder {
+    let config = Config { shutdown_timeout: Duration::from_millis(50), ..Config::default() };
+    Node::builder().key(NodeKey::from_bytes([1; 32])).config(config).state_directory(path)
+}
+
+pub async fn read_start_error(path: &Path) -> io::Error {
+    match create_builder(path).start().await {
+        Err(StartError::StateDirectory { path: named, cause }) if named == path => cause,
+        result => panic!("expected an error of the state directory, got {result:?}"),
+    }
+}
+
+#[tokio::test]
+async fn lock_excludes_other_processes_and_other_nodes() {
+    let mut host = Host::start("shutdown_timeout = '100ms'").await;
+    let error = host.read_start_error().await;
+    assert!(error.contains("another process has locked it"), "{error}");
+    host.kill().await;
+    let node = create_builder(&host.get_path("tercet")).start().await.unwrap();
+    assert_eq!(read_start_error(&host.get_path("tercet")).await.kind(), ErrorKind::WouldBlock);
+    // The second node has not closed a descriptor of the lock file.
+    assert_eq!(host.read_start_error().await, error);
+    node.shutdown().await;
+    host.resume().await;
+}
+
+#[tokio::test]
+async fn empty_or_copied_directory_refuses_every_token() {
+    let mut host = Host::start("").await;
+    for copied_names in [&["lock", "state"][..], &[]] {
+        let (_, counter) = host.open_counter(1).await;
+        host.kill().await;
+        let original = host.get_path(&format!("original{}", copied_names.len()));
+        std::fs::rename(host.get_path("tercet"), &original).unwrap();
+        std::fs::create_dir(host.get_path("tercet")).unwrap();
+        for name in copied_names {
+            std::fs::copy(original.join(name), host.get_path("tercet").join(name)).unwrap();
+        }
+        host.resume().await;
+        assert_eq!(read_after_restart(&counter).await, Err(ReferenceError::RestoreRefused));
+    }
+}
+
+#[tokio::test]
+async fn unusable_directory_names_the_cause_and_keeps_its_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, state_path) = (directory.path(), directory.path().join("state"));
+    create_builder(path).start().await.unwrap().shutdown().await;
+    let valid = std::fs::read(&state_path).unwrap();
+    let cases = [
+        (&valid[..valid.len() - 1], "the block at byte 14 is invalid"),
+        (b"", "is no state file"),
+        (b"tercet-state2\n", "format version \"2\""),
+    ];
+    for (bytes, expected) in cases {
+        std::fs::write(&state_path, bytes).unwrap();
+        let error = read_start_error(path).await;
+        assert!(error.kind() == ErrorKind::InvalidData && error.to_string().contains(expected), "{error}");
+        assert_eq!(std::fs::read(&state_path).unwrap(), bytes);
+    }
+    std::fs::write(&state_path, &valid).unwrap();
+    assert_eq!(read_start_error(&state_path.join("below")).await.kind(), ErrorKind::NotADirectory);
+    std::os::unix::fs::symlink("/dev/full", path.join("state.new")).unwrap();
+    assert_eq!(read_start_error(path).await.kind(), ErrorKind::StorageFull);
+    std::fs::remove_file(path.join("state.new")).unwrap();
+    if !rustix::process::geteuid().is_root() {
+        std::fs::set_permissions(path, PermissionsExt::from_mode(0o500)).unwrap();
+        assert_eq!(read_start_error(path).await.kind(), ErrorKind::PermissionDenied);
+        std::fs::set_permissions(path, PermissionsExt::from_mode(0o700)).unwrap();
+    }
+    assert_eq!(std::fs::read(&state_path).unwrap(), valid);
+}
+
+#[tokio::test]
+async fn incomplete_options_are_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let load = |_, _| async { Ok::<Option<Reference>, String>(None) };
+    for (builder, missing) in [
+        (Node::builder().state_directory(directory.path()), "`key`"),
+        (Node::builder().object_loader(load), "`state_directory`"),
+    ] {
+        let error = builder.start().await.unwrap_err().to_string();
+        assert!(error.ends_with(missing), "{error}");
+    }
+    let node = start_node().await;
+    let object = RecipientRef::new(&node, tokio::sync::mpsc::unbounded_channel().0);
+    assert_eq!(node.host_persistent(1.into(), object).unwrap_err(), ReferenceError::NoStateDirectory);
+}
+
+#[tokio::test]
+async fn calls_and_handoffs_write_nothing() {
+    let host = Host::start("").await;
+    let before = std::fs::read(host.get_path("tercet/state")).unwrap();
+    let (revocable, revoker) = host.open_counter(1).await.1.revocable();
+    give_counter(&revocable).await.1.add(1).await.unwrap();
+    assert_eq!(std::fs::read(host.get_path("tercet/state")).unwrap(), before);
+    revoker.revoke().await.unwrap();
+    assert!(std::fs::read(host.get_path("tercet/state")).unwrap().len() > before.len());
+}

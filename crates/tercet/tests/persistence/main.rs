@@ -1,0 +1,18 @@
+//! Tests of `docs/persistence.md`, with hosts that are processes and get `SIGKILL`.
+//!
+//! Each host has its own loopback address, which only Linux provides without set-up.
+#![cfg(target_os = "linux")]
+
+/// Asserts that a value matches a pattern, and prints the value if it does not.
+macro_rules! assert_matches {
+    ($value:expr, $pattern:pat) => {{
+        let value = $value;
+        assert!(matches!(value, $pattern), "expected {}, got {value:?}", stringify!($pattern));
+    }};
+}
+
+mod directory;
+mod host;
+mod instances;
+mod restoration;
+mod revocation;
