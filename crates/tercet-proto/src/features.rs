@@ -22,6 +22,8 @@ bitflags::bitflags! {
         const CALL_PROGRESS = 1 << 22;
         /// The frame `Secondary`, and packets of the path kind `Secondary`.
         const SECONDARY_CONNECTIONS = 1 << 16;
+        /// The frames `Preempt` and `Reopen`.
+        const PREEMPTION = 1 << 14;
     }
 }
 

@@ -106,6 +106,8 @@ pub struct Counters {
     pub calls_expired: u64,
     /// Results that were dropped because their caller stopped acknowledging.
     pub replies_discarded: u64,
+    /// Partial arguments and results that were discarded to free memory, and requested again.
+    pub payloads_preempted: u64,
     /// Where the time of this node's calls, handoffs and streams went.
     pub timings: TimingTotals,
 }

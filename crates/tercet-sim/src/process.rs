@@ -68,6 +68,7 @@ impl Process {
         let counters: Counters =
             self.applications().map(|application| application.endpoint.statistics().counters).sum();
         for (name, count) in [
+            ("preempted payloads", counters.payloads_preempted),
             ("resumed sessions", counters.handshakes_resumed),
             ("secondary connections", counters.secondary_connections),
         ] {

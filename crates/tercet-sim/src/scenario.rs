@@ -91,7 +91,21 @@ impl Scenario {
             (program.large_reply, program.slow_handler, program.concurrent_handler) = (0.8, 0.75, 0.0);
             (program.large_message, program.stream, program.flood) = (0.0, 0.0, 0.0);
         }
+        if profile == TinyLimits && random.draw_bool(0.5) {
+            scenario.fill_memory(random);
+        }
         scenario
+    }
+
+    /// Makes large payloads frequent, and lets each node hold only a few.
+    fn fill_memory(&mut self, random: &mut Random) {
+        self.program.large_message = 0.5;
+        self.program.large_message_factor = random.choose_item([1, 3]);
+        for node in &mut self.nodes {
+            node.config.max_message_bytes = Config::default().max_message_bytes;
+            node.config.max_buffered_bytes =
+                random.draw_integer(192 * KIB..=384 * KIB) * self.program.large_message_factor;
+        }
     }
 
     pub fn find_node(&self, id: NodeId) -> Option<usize> {
@@ -252,6 +266,8 @@ pub struct ProgramSettings {
     pub grant: f64,
     pub revocation: f64,
     pub large_message: f64,
+    /// Multiplies the lengths of large messages.
+    pub large_message_factor: usize,
     pub large_reply: f64,
     pub stream: f64,
     /// The lowest upper bound from which a stream's length is drawn.
@@ -279,6 +295,7 @@ impl ProgramSettings {
             grant: random.draw_probability(0.1),
             revocation: random.draw_probability(0.15),
             large_message: random.draw_probability(0.03),
+            large_message_factor: 1,
             large_reply: 0.0,
             stream: random.draw_probability(0.05),
             min_stream_limit: 0,

@@ -32,6 +32,7 @@ fn seeded_batch_passes_and_reaches_rare_outcomes() {
         "handoff: Err PipelineFailed",
         "improper presentation: Err AlreadyRedeemed",
         "improper presentation: Err WrongRecipient",
+        "preempted payloads",
         "resumed sessions",
         "stream: Ok",
     ] {

@@ -7,9 +7,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize};
+use std::sync::atomic::{AtomicIsize, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
+use super::pool::Pools;
 use crate::crypto::Tag;
 use crate::lazy_box::LazyBox;
 use crate::wire::{define_wire_enum, wire_struct};
@@ -76,16 +77,7 @@ pub(super) struct Root {
     limits: [(Limit, usize); 3],
     /// Credit that peers have not used yet.
     pub promised_bytes: AtomicUsize,
-    /// How many waits for memory have succeeded.
-    pub served_wait_count: AtomicUsize,
-    /// The sessions that hold bytes for their peer.
-    pub sender_count: AtomicIsize,
-    /// A session receives a result beyond the limit.
-    pub has_overdraft: AtomicBool,
-    /// The memory of the incoming results that were granted credit.
-    pub result_bytes: AtomicUsize,
-    /// What results leave free for a waiting argument, or 0.
-    pub reserved_bytes: AtomicUsize,
+    pub pools: Pools,
 }
 
 impl Quota {
@@ -96,17 +88,7 @@ impl Quota {
             (Limit::BufferedBytes, config.max_buffered_bytes),
             (Limit::Sessions, config.max_sessions),
         ];
-        let (promised_bytes, served_wait_count, sender_count, has_overdraft, result_bytes, reserved_bytes) =
-            Default::default();
-        let root = Root {
-            limits,
-            promised_bytes,
-            served_wait_count,
-            sender_count,
-            has_overdraft,
-            result_bytes,
-            reserved_bytes,
-        };
+        let root = Root { limits, promised_bytes: AtomicUsize::new(0), pools: Pools::new(config) };
         Self::create_branch(Position::Root(Box::new(root)))
     }
 
@@ -163,12 +145,12 @@ impl Quota {
     /// Checks that this branch may hold `amount` more.
     pub(super) fn check(&self, resource: Resource, amount: usize) -> Result<(), LimitError> {
         let (limit, maximum) = self.root().limits[resource as usize];
-        limit.check(self.count_unavailable(resource, amount).saturating_add(amount), maximum)
+        let unavailable = self.count_node_usage(resource) + self.compute_headroom(resource, amount);
+        limit.check(unavailable.saturating_add(amount), maximum)
     }
 
-    /// Returns what the whole node holds, plus the headroom of this branch.
-    pub(super) fn count_unavailable(&self, resource: Resource, amount: usize) -> usize {
-        self.find_root().0.usage(resource) + self.compute_headroom(resource, amount)
+    pub(super) fn count_node_usage(&self, resource: Resource) -> usize {
+        self.find_root().0.usage(resource)
     }
 
     /// Returns what this branch must leave free if it takes `amount` more.

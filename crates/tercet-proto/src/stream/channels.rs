@@ -8,6 +8,7 @@ use super::ChannelKey::{self, Recv, Send};
 use super::progress::{MAX_QUEUED_RUN_LENGTH, ProgressTracker};
 use super::recv::Receivers;
 use super::send::Senders;
+use super::session::allocate_channels;
 use super::{StreamContext, StreamEvent, StreamFrame, StreamId, Streams};
 use crate::memory::Category;
 use crate::packet::ChannelId;
@@ -31,14 +32,23 @@ pub(super) struct Channels<T> {
 
 /// The session's inputs. Those for an unknown channel are ignored, since they may have crossed its end.
 impl<T: 'static> Streams<T> {
-    pub fn handle_data(&mut self, context: &mut StreamContext, id: ChannelId, bytes: Bytes) -> Result<(), Violation> {
+    pub fn handle_data(
+        &mut self,
+        context: &mut StreamContext,
+        link_channel: ChannelId,
+        bytes: Bytes,
+    ) -> Result<(), Violation> {
         let Some(channels) = &mut self.channels else { return Ok(()) };
-        match channels.recv.is_payload(id) {
-            true => channels.progress.record_consumption(Recv(id), context.link.now()),
-            false => channels.progress.record_progress(Recv(id), context.link.now()),
-        }
-        channels.clocks.record_wait(Recv(id), false, context.link.now());
-        if let Some(error) = channels.recv.handle_data(context, id, bytes)? {
+        let (id, now) = (channels.recv.resolve_channel(link_channel), context.link.now());
+        let end = if channels.recv.is_payload(id) {
+            channels.progress.record_consumption(Recv(id), now);
+            channels.recv.extend_payload(context, (id, link_channel), &bytes)?
+        } else {
+            channels.progress.record_progress(Recv(id), now);
+            channels.clocks.record_wait(Recv(id), false, now);
+            channels.recv.handle_data(context, id, bytes)?
+        };
+        if let Some(error) = end {
             channels.fail(context, Recv(id), error);
         }
         Ok(())
@@ -73,6 +83,14 @@ impl<T: 'static> Streams<T> {
                 channels.clocks.record_report(if is_sender { Recv(channel) } else { Send(channel) }, report)
             }
             StreamFrame::ExtraCredit(byte_count) => channels.send.extra_credit = byte_count,
+            StreamFrame::Preempt(channel) => {
+                if channels.send.is_payload(channel) {
+                    channels.send.reopen_payload(context, channel, allocate_channels(&mut self.send_channel_count, 1));
+                }
+            }
+            StreamFrame::Reopen(channel) => {
+                channels.recv.reopen_payload(context, channel, allocate_channels(&mut self.recv_channel_count, 1))?
+            }
             StreamFrame::PayloadsQueued(limit) => channels.send.queue_limit = Some(limit),
             StreamFrame::Queued { first_channel: ChannelId(first), count, is_sender, duration } => {
                 let create_key = |number| if is_sender { Recv(ChannelId(number)) } else { Send(ChannelId(number)) };
@@ -180,7 +198,7 @@ impl<T: 'static> Channels<T> {
     fn end(&mut self, context: &mut StreamContext, key: ChannelKey, error: StreamError) {
         let Some(((id, owner), progress_at)) = self.owners.remove(&key).zip(self.progress.remove(key)) else { return };
         if let (Send(channel), StreamError::Stopped) = (key, &error) {
-            context.link.record_completion(channel);
+            context.link.record_completion(self.send.find_link_channel(channel));
         }
         context.link.close_channel(key);
         let (mut unread, mut payload) = (None, None);
@@ -212,19 +230,11 @@ impl<T: 'static> Channels<T> {
         self.progress.advance(context, has_waiters);
     }
 
-    /// The calls behind a payload can hold the memory for which it waits, so a wait ends once the node serves none.
     fn grant_payloads(&mut self, context: &mut StreamContext) {
-        let now = context.link.now();
         self.recv.serve_overtaken_streams(context);
-        loop {
-            while let Some(channel) = self.recv.grant_payload(context, &self.progress) {
-                self.progress.record_consumption(Recv(channel), now);
-            }
-            let Some((channel, limit, stalled_since)) = self.recv.find_stalled_payload() else { return };
-            let terms = self.progress.terms(Recv(channel));
-            if terms.is_none_or(|terms| now - stalled_since < terms.timeout) {
-                return;
-            }
+        while self.recv.has_blocked_payloads()
+            && let Some((channel, limit)) = self.recv.grant_payloads(context, &mut self.progress)
+        {
             self.fail(context, Recv(channel), StreamError::Broken(limit.into()));
         }
     }

@@ -15,6 +15,8 @@ use crate::{Limit, LimitError, Time};
 
 pub(crate) struct StreamContext<'a, 'l> {
     pub link: &'a mut LinkHandle<'l>,
+    /// The index of the session's partition.
+    pub partition: u8,
     pub account: &'a mut MemoryAccount,
     pub table: &'a mut StreamTable,
     pub encode_frame: fn(StreamFrame, &mut Vec<u8>),

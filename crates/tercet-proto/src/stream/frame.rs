@@ -19,7 +19,7 @@ define_wire_enum! {
         35 => Credit { channel: ChannelId, limit: u64 },
         /// Reading has ended, after the last byte or before it. A message that is not delivered stops all of its channels.
         36 => Stop { first_channel: ChannelId, count: u64, error: StreamError },
-        /// Replaces what the receiver has added to the initial credit, for a series of payloads.
+        /// Replaces what the receiver has added to the initial credit, for a series of payloads. It promises no memory.
         38 => ExtraCredit(byte_count: usize),
         /// Blocked payloads wait because of this limit.
         39 => PayloadsQueued(error: LimitError),
@@ -33,6 +33,10 @@ define_wire_enum! {
         43 => Parked(channel: ChannelId),
         /// From the sender, just before the message that opens these channels. Needs `Features::STREAM_LENGTHS`.
         44 => Lengths(lengths: Box<DeclaredLengths>),
+        /// The receiver has discarded this payload's bytes and credit. Needs `Features::PREEMPTION`.
+        45 => Preempt(channel: ChannelId),
+        /// The sender's answer. The payload is blocked at offset 0, and its bytes will use the sender's next channel ID.
+        46 => Reopen(channel: ChannelId),
         /// From either end, before its `End`, `Abort` or `Stop`: what that end has measured.
         63 => Timings { channel: ChannelId, is_sender: bool, report: StreamReport },
     }

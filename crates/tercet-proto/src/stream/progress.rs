@@ -10,7 +10,6 @@ use std::time::Duration;
 use super::ChannelKey::{self, Recv, Send};
 use super::{StreamContext, StreamFrame, StreamTerms};
 use crate::link::LinkHandle;
-use crate::memory::RETRY_INTERVAL;
 use crate::packet::ChannelId;
 use crate::small_map::SmallMap;
 use crate::time::{Timer, TimerSet};
@@ -27,6 +26,8 @@ const WAIT_REPORT_COUNT: u32 = 4;
 pub(super) const MAX_QUEUED_RUN_LENGTH: usize = 16;
 /// The peer chooses the timeouts, and must not make this node visit each of its channels at that rate.
 const MIN_WAIT_REPORT_INTERVAL_PER_CHANNEL: Duration = Duration::from_micros(20);
+/// The same for the timer of a channel that waits for memory.
+const MIN_MEMORY_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(smart_default::SmartDefault)]
 pub(super) struct ProgressTracker {
@@ -256,8 +257,7 @@ impl ProgressTracker {
             if queue_deadline <= now {
                 return Some((key, StreamError::Queued(QueueTimeout { timeout: queue_timeout, limit })));
             }
-            // The peer chooses the timeout, and must not make a waiting channel poll at that rate.
-            let deadline = if limit.is_some() { deadline.max(now + RETRY_INTERVAL) } else { deadline };
+            let deadline = if limit.is_some() { deadline.max(now + MIN_MEMORY_WAIT_TIMEOUT) } else { deadline };
             self.timers.arm(&mut channel.timer, key, deadline.min(queue_deadline));
         }
     }

@@ -9,7 +9,7 @@ use std::task::{Poll, ready};
 use bytes::Bytes;
 
 use super::usage::{ChannelMap, Metered, Usage};
-use super::{INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, PayloadKind, StreamContext, StreamFrame, StreamId};
+use super::{ChannelKey, INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, PayloadKind, StreamContext, StreamFrame, StreamId};
 use crate::config::KIB;
 use crate::deficit::Deficit;
 use crate::link::Backlog;
@@ -32,6 +32,8 @@ pub(super) struct Senders {
     /// Streams that have credit and wait for the link to send or free bytes. It can name closed streams.
     waiters: VecDeque<ChannelId>,
     payloads: BTreeMap<ChannelId, PayloadKind>,
+    /// The link's channel for each payload that was preempted. Frames still name its first one.
+    reopened: BTreeMap<ChannelId, ChannelId>,
     /// The payloads with unused credit.
     writable_payloads: BTreeSet<ChannelId>,
     /// The payloads whose last byte was written since the last advance of the session.
@@ -93,10 +95,32 @@ impl Senders {
         }
     }
 
+    /// Starts a payload again on `link_channel`, without credit, since its receiver has discarded it.
+    pub fn reopen_payload(&mut self, context: &mut StreamContext, channel: ChannelId, link_channel: ChannelId) {
+        let previous = self.reopened.insert(channel, link_channel).unwrap_or(channel);
+        context.link.close_channel(ChannelKey::Send(previous));
+        context.link.open_channel(ChannelKey::Send(link_channel));
+        _ = context.link.update_sender().map(|sender| sender.mark_payload(link_channel));
+        self.writable_payloads.remove(&channel);
+        self.channels.update(channel, |payload, _| (payload.offset, payload.limit) = (0, Some(0)));
+        context.send_frame(StreamFrame::Reopen(channel));
+    }
+
+    pub fn is_payload(&self, channel: ChannelId) -> bool {
+        self.payloads.contains_key(&channel)
+    }
+
+    pub fn find_link_channel(&self, channel: ChannelId) -> ChannelId {
+        self.reopened.get(&channel).copied().unwrap_or(channel)
+    }
+
     pub fn remove(&mut self, context: &mut StreamContext, channel: ChannelId) {
         let Some(sender) = self.channels.remove(channel) else { return };
         context.account.subtract(Category::SendStreams, sender.compute_usage().payloads);
         self.payloads.remove(&channel);
+        if let Some(link_channel) = self.reopened.remove(&channel) {
+            context.link.close_channel(ChannelKey::Send(link_channel));
+        }
         self.writable_payloads.remove(&channel);
         if self.waiters.len() > 2 * self.usage().stream_count {
             self.waiters.retain(|&channel| self.channels.get(channel).is_some());
@@ -233,7 +257,7 @@ impl Senders {
         ids.retain(|&id| {
             let needs_room = self.writable_payloads.contains(&id)
                 || self.channels.get(id).is_some_and(|stream| stream.source == Source::Queued);
-            let is_in_transit = link.channel_backlog(id).unacknowledged > 0;
+            let is_in_transit = link.channel_backlog(self.find_link_channel(id)).unacknowledged > 0;
             (needs_room && is_queued) || ((needs_room || is_in_transit) && (is_link_full || is_moving))
         });
         ids
@@ -283,7 +307,8 @@ impl Senders {
             _ = context.link.schedule().map(|(link, transport)| link.prepare_payload(transport, bytes.len() - start));
             self.written_payloads.extend((start + length == bytes.len()).then_some(channel));
             let bytes = bytes.slice(start..start + length);
-            self.channels.update(channel, |payload, _| payload.write(context, channel, bytes));
+            let link_channel = self.find_link_channel(channel);
+            self.channels.update(channel, |payload, _| payload.write(context, link_channel, bytes));
             if !self.waiters.is_empty() {
                 self.deficit.record_overtaking(length);
             }
@@ -297,7 +322,7 @@ impl Senders {
     fn compute_stream_backlog(&self, context: &StreamContext) -> Backlog {
         let (Some(sender), 1..) = (context.link.sender(), self.usage().stream_count) else { return Backlog::default() };
         let mut total = sender.stream_backlog();
-        self.payloads.keys().for_each(|&id| total = total - sender.channel_backlog(id));
+        self.payloads.keys().for_each(|&id| total = total - sender.channel_backlog(self.find_link_channel(id)));
         total
     }
 
@@ -319,7 +344,9 @@ impl Senders {
 
     /// Returns the initial credit that the channels of `others` leave.
     fn count_initial_credit(&self, others: Usage) -> usize {
-        INITIAL_CREDIT_BYTES.saturating_add(self.extra_credit).saturating_sub(others.uncredited)
+        INITIAL_CREDIT_BYTES
+            .saturating_add(self.extra_credit)
+            .saturating_sub(others.uncredited + others.uncredited_payloads)
     }
 
     fn count_credit(&self, context: &mut StreamContext, stream: &Sender) -> usize {
@@ -327,8 +354,10 @@ impl Senders {
             Some(limit) => limit,
             None if context.link.is_peer_congested() && is_scheduled(stream.expected_length) => 0,
             None => {
-                let free_bytes = self.count_initial_credit(self.usage() - stream.compute_usage());
-                let share = free_bytes.min(INITIAL_CREDIT_BYTES) as u64 / 2;
+                // The extra credit promises no memory, so only payloads, which can be repeated, use it.
+                let others = self.usage() - stream.compute_usage();
+                let free_bytes = INITIAL_CREDIT_BYTES.saturating_sub(others.uncredited);
+                let share = free_bytes.min(self.count_initial_credit(others)) as u64 / 2;
                 // Thousands of senders can use their initial credit at once, so bytes that no scheduler paces get less.
                 match stream.expected_length {
                     _ if context.is_congested(Outgoing) => share,
@@ -351,8 +380,8 @@ impl Metered for Sender {
     fn compute_usage(&self) -> Usage {
         let (buffered, expected) = match self.source {
             Source::Payload(ref bytes) => {
-                let uncredited = if self.limit.is_none() { bytes.len() } else { 0 };
-                return Usage { payloads: bytes.len(), uncredited, ..Usage::default() };
+                let uncredited_payloads = if self.limit.is_none() { bytes.len() } else { 0 };
+                return Usage { payloads: bytes.len(), uncredited_payloads, ..Usage::default() };
             }
             // Two streams can claim at once, so that one reads while the other's bytes are sent.
             Source::Claimed(capacity) => (0, capacity.min(READ_AHEAD_BYTES / 2)),

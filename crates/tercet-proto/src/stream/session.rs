@@ -9,7 +9,7 @@ use super::ChannelKey::{self, Recv, Send};
 use super::ChannelKind::{self, RecvPayload, RecvStream, SendPayload, SendStream};
 use super::channels::Channels;
 use super::lengths::DeclaredLengths;
-use super::{StreamContext, StreamEvent, StreamFrame, StreamId, StreamTerms};
+use super::{PayloadKind, StreamContext, StreamEvent, StreamFrame, StreamId, StreamTerms};
 use crate::packet::ChannelId;
 use crate::{StreamError, Time, Timings};
 
@@ -18,8 +18,8 @@ use crate::{StreamError, Time, Timings};
 pub(crate) struct Streams<T> {
     /// Absent while the session has no channels.
     pub(super) channels: Option<Box<Channels<T>>>,
-    send_channel_count: u64,
-    recv_channel_count: u64,
+    pub(super) send_channel_count: u64,
+    pub(super) recv_channel_count: u64,
     /// Of the streams of the next message.
     pub(super) declared_lengths: Option<Box<DeclaredLengths>>,
 }
@@ -52,12 +52,14 @@ impl<T: 'static> Streams<T> {
                     let length = self.declared_lengths.as_ref().and_then(|lengths| lengths.find_length(channel));
                     self.declared_lengths.take_if(|lengths| lengths.is_used_up(self.recv_channel_count));
                     context.table.set_declared_length(id, length);
-                    channels.recv.insert(channel, id, None);
+                    channels.recv.insert_stream(channel, id);
                     channels.recv.set_declared_length(channel, length);
                 }
                 RecvPayload(length) => {
                     context.account.check_capacity(length).map_err(|error| StreamError::Broken(error.into()))?;
-                    channels.recv.insert(channel, id, Some(length as u64));
+                    let is_at_host = channels.progress.is_at_host(key);
+                    let kind = if is_at_host { PayloadKind::Arguments } else { PayloadKind::Result };
+                    channels.recv.insert_payload(channel, id, kind, length);
                 }
             }
             Ok(())
@@ -200,13 +202,6 @@ impl<T: 'static> Streams<T> {
             channels.progress.record_consumption(key, context.link.now());
         }
     }
-
-    /// A retained incoming payload keeps its memory while the peer is suspect, unless the peer's port is closed.
-    pub fn set_retained(&mut self, context: &mut StreamContext, id: StreamId, is_retained: bool) {
-        if let Some((channels, Recv(channel))) = self.find(context, id) {
-            channels.recv.set_retained(channel, is_retained);
-        }
-    }
 }
 
 /// The session's view of its channels.
@@ -224,6 +219,7 @@ impl<T: 'static> Streams<T> {
     pub fn handle_stall(&mut self, now: Time, stall: Duration) {
         if let Some(Channels { progress, recv, .. }) = self.channels.as_deref_mut() {
             progress.handle_stall(now, stall, |channel| recv.is_payload(channel));
+            recv.handle_stall(now);
         }
     }
 
@@ -267,6 +263,12 @@ impl<T: 'static> Streams<T> {
         self.channels.as_ref().map_or(0, |channels| channels.send.usage().payloads)
     }
 
+    /// Returns the memory of the incoming arguments and results that are not complete yet.
+    pub fn count_partial_bytes(&self) -> [usize; 2] {
+        let usage = self.channels.as_ref().map(|channels| channels.recv.usage()).unwrap_or_default();
+        [usage.payloads - usage.results, usage.results]
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (StreamId, &T)> {
         self.channels.iter().flat_map(|channels| channels.owners.values()).map(|(id, owner)| (*id, owner))
     }
@@ -279,6 +281,6 @@ impl<T: 'static> Streams<T> {
 }
 
 /// Returns the first of `count` consecutive channels.
-fn allocate_channels(channel_count: &mut u64, count: u64) -> ChannelId {
+pub(super) fn allocate_channels(channel_count: &mut u64, count: u64) -> ChannelId {
     ChannelId(std::mem::replace(channel_count, *channel_count + count) + 1)
 }

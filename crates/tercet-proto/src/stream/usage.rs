@@ -13,10 +13,12 @@ pub(super) struct Usage {
     pub buffered: usize,
     /// A payload is one allocation, so it counts in full until its channel ends.
     pub payloads: usize,
-    /// The part of `payloads` that incoming results were granted.
+    /// The part of `payloads` that incoming results have.
     pub results: usize,
-    /// The bytes that no `Credit` frame covers, which use the initial credit.
+    /// The bytes of streams that no `Credit` frame covers, which use the initial credit.
     pub uncredited: usize,
+    /// The same for payloads. A receiver counts only those that no pool has admitted.
+    pub uncredited_payloads: usize,
     /// The bytes that sources are about to write, or that the peer is about to deliver.
     pub expected: usize,
     /// What sources have produced and could not write yet.

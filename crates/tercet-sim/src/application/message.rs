@@ -81,7 +81,10 @@ pub fn create_message(
 ) -> OutgoingMessage {
     let max_length = match world.random.draw_bool(world.scenario.program.large_message) {
         _ if is_reply && world.random.draw_bool(world.scenario.program.large_reply) => 100 * KIB,
-        true => world.random.choose_item([3 * KIB, 3 * KIB, 20 * KIB, 70 * KIB, 160 * KIB]),
+        true => {
+            world.random.choose_item([3 * KIB, 3 * KIB, 20 * KIB, 70 * KIB, 160 * KIB])
+                * world.scenario.program.large_message_factor
+        }
         false => world.random.choose_item([0, 40, 40, 600]),
     };
     let payload =

@@ -140,8 +140,11 @@ impl Endpoint {
             if let Some(event) = self.poll_ready_event() {
                 return Some(event);
             }
-            let key = self.0.tables.outbox.sessions.pop()?;
-            self.0.with_session(key, |session| session.advance());
+            match self.0.tables.outbox.sessions.pop() {
+                Some(key) => _ = self.0.with_session(key, |session| session.advance()),
+                None if self.0.tables.node.quota.is_wake_due() => self.0.wake_memory_waiters(),
+                None => return None,
+            }
         }
     }
 
@@ -478,6 +481,7 @@ impl Endpoint {
                 self.0.with_session(key, |session| session.audit()).transpose()?;
             }
         }
+        self.0.audit_pools()?;
         self.0.tables.audit_calls(&self.0.sessions.list_keys())
     }
 }

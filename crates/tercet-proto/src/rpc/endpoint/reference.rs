@@ -4,6 +4,7 @@ use std::task::Poll;
 
 use crate::io::SessionKey;
 use crate::memory::Category::OutgoingCalls;
+use crate::memory::Pool;
 use crate::rpc::frame::{MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
 use crate::rpc::holder::State;
 use crate::rpc::ids::Refusal;
@@ -187,6 +188,9 @@ impl<'a> ReferenceHandle<'a> {
         if self.partition.tables.budgets.usage(peer).unsent_bytes + byte_count <= MAX_UNCHARGED_BYTES {
             return Ok(());
         }
-        self.partition.sessions.get(peer).map_or(Ok(()), |session| session.peer.account.check(byte_count))
+        self.partition
+            .sessions
+            .get(peer)
+            .map_or(Ok(()), |session| session.peer.account.check_pool(Pool::Outgoing, byte_count))
     }
 }

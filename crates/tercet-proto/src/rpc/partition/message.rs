@@ -26,6 +26,8 @@ pub(in crate::rpc) enum Task {
     AdvanceReference(ReferenceId),
     /// Counts a session against the limits on confirmed ones.
     ConfirmSession(SessionKey),
+    /// It is the turn of this session in the queue of a memory pool.
+    WakeSession(SessionKey),
     ExpireHandoff(ReferenceId),
     AttemptRestoration(Box<HostGeneration>),
     /// Also releases the handle of the promise's call.

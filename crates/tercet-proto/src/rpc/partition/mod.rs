@@ -2,6 +2,7 @@
 
 mod bulk_methods;
 pub(super) mod giving;
+mod memory;
 mod message;
 mod offers;
 mod outbox;
@@ -178,6 +179,7 @@ impl Partition {
             Task::Holder(message) => giving::handle_message(self, *message),
             Task::ConfirmSession(key) => routing::handle_confirmed_session(self, key),
             Task::AttemptRestoration(generation) => restoration::attempt_restoration(self, *generation),
+            Task::WakeSession(key) => _ = self.update_session(key, |_| {}),
             Task::ExpireHandoff(id) => {
                 let error = ReferenceError::handoff_timeout(self.tables.config.handoff_timeout, self.describe_peer(id));
                 self.break_reference(id, error, ExecutionBound::None);

@@ -6,11 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::exports::compute_last_issue;
+use super::throttle::RETRY_INTERVAL;
 use super::{Context, Exports, Load, SessionState, StreamOwner, imports};
 use crate::handshake::SessionInfo;
 use crate::lazy_box::LazyBox;
 use crate::link::{Link, LinkEvent};
-use crate::memory::{Category, RETRY_INTERVAL};
+use crate::memory::Category;
 use crate::packet::ChannelId;
 use crate::rpc::compare_counts;
 use crate::rpc::frame::{Frame, split_releases};

@@ -6,7 +6,7 @@ use super::drop_log::DROP_BYTES;
 use super::export::{Export, Source};
 use super::imports::{receive_references, refuse_message};
 use super::{Context, Exports, Usage};
-use crate::memory::Category;
+use crate::memory::{Category, Pool};
 use crate::rpc::frame::{CallFlags, CallFrame, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
 use crate::rpc::ids::{CallName, Position};
 use crate::rpc::message::{PREREQUISITE_BYTES, Payload, compute_charge, count_descriptor_bytes, fits_credit};
@@ -87,7 +87,7 @@ fn check_call(context: &mut Context, export: &Export, usage: Usage, frame: &Call
     let held_bytes = charge - if let Payload::Channel { length } = message.payload { length } else { 0 };
     let earlier_bytes = usage.charged_bytes - usage.missing_bytes;
     if earlier_bytes % CHARGE_STEP_BYTES + held_bytes >= CHARGE_STEP_BYTES {
-        context.peer.account.check(held_bytes)?;
+        context.peer.account.check_pool(Pool::Arguments, held_bytes)?;
         context.peer.account.set(Category::IncomingCalls, earlier_bytes + held_bytes);
     }
     Ok(charge)

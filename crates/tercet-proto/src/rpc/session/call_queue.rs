@@ -92,13 +92,10 @@ impl QueuedCall {
         }
     }
 
-    /// Lets the channels of a detached call outlast its wait and a silence of its caller.
+    /// Lets the channels of a detached call outlast its wait.
     #[inline]
     pub fn update_channels(&self, context: &mut Context) {
         self.call.suspend_stream_timeouts(context, true);
-        if let Some((id, _)) = self.missing_payload {
-            context.with_streams(|streams, context| streams.set_retained(context, id, self.call.terms.is_detached()));
-        }
     }
 
     /// Restarts the timeout at the latest packet of `link`. It restarts no further if that packet is older than it.

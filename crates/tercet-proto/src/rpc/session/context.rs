@@ -108,6 +108,7 @@ impl Context<'_> {
     pub fn with_streams<T>(&mut self, change: impl FnOnce(&mut Streams<StreamOwner>, &mut StreamContext) -> T) -> T {
         let mut context = StreamContext {
             link: &mut self.link,
+            partition: self.tables.outbox.partition,
             account: &mut self.peer.account,
             table: &mut self.tables.streams,
             encode_frame: |frame, output| encode_with_prefix(&frame, output),

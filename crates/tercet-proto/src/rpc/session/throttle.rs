@@ -16,7 +16,7 @@ use super::silent_giver::interrupt_handlers;
 use super::{Context, Exports};
 use crate::config::KIB;
 use crate::lazy_box::{Empty, LazyBox};
-use crate::memory::RETRY_INTERVAL;
+use crate::memory::Pool;
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::{Event, Limit, LimitError, MethodName, Time};
 
@@ -26,6 +26,7 @@ const MIN_REPLY_BYTES: usize = 16 * KIB;
 pub(super) const LARGE_REPLY_BYTES: usize = 8 * KIB;
 const MAX_LARGE_METHODS: usize = 16;
 const MAX_PREFERRED_EXPORTS: usize = 16;
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_GIFT_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -241,5 +242,5 @@ pub(super) fn check_reply_memory(context: &Context, multiple: usize) -> Result<(
     if byte_count >= multiple * maximum {
         return Limit::BufferedBytesPerPeer.check(byte_count + 1, maximum);
     }
-    context.peer.account.check(0)
+    context.peer.account.check_pool(Pool::Outgoing, 0)
 }

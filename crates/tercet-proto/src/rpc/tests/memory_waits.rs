@@ -10,11 +10,38 @@ const ARGUMENT_BYTES: usize = 512 * KIB;
 
 /// Returns a reference to the host, and the account of its other sessions.
 fn create_network() -> (Network, ReferenceId, MemoryAccount) {
+    create_network_without(Features::empty())
+}
+
+/// The caller lacks `masked_features`.
+fn create_network_without(masked_features: Features) -> (Network, ReferenceId, MemoryAccount) {
     let host_config = Config { max_buffered_bytes: MAX_BYTES, ..Config::default() };
-    let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
+    let mut network =
+        Network::with_configs([Config { masked_features, ..Config::default() }, Config::default(), host_config]);
     let reference = network.obtain_reference(CALLER, HOST);
     let other_account = MemoryAccount::new(&network.endpoints[HOST].0.tables.node.quota);
     (network, reference, other_account)
+}
+
+fn create_arguments() -> Vec<u8> {
+    (0..ARGUMENT_BYTES).map(|offset| (offset % 251) as u8).collect()
+}
+
+fn count_preemptions(network: &Network) -> u64 {
+    network.endpoints[HOST].statistics().counters.payloads_preempted
+}
+
+/// Frees the memory of the other sessions, and checks that the waiting call then starts at once, with all of its bytes.
+#[track_caller]
+fn expect_start_after_release(network: &mut Network, other_account: MemoryAccount) {
+    assert!(network.requests[HOST].is_empty());
+    assert_eq!(get_host_usage(network), other_account.total(), "the host holds the arguments without room");
+    drop(other_account);
+    network.poll_endpoint(HOST);
+    assert!(get_host_usage(network) >= ARGUMENT_BYTES, "the release has not woken the session");
+    network.run_until(|network| !network.requests[HOST].is_empty());
+    assert!(network.requests[HOST][0].message.payload == create_arguments());
+    assert_eq!(network.answer_requests(HOST).len(), 1);
 }
 
 fn get_host_usage(network: &Network) -> usize {
@@ -26,7 +53,7 @@ fn wait_for_memory_beyond_call_timeout_with_a_longer_timeout_or_a_detached_call(
     for (timeout, is_detached) in [(Some(600 * SECOND), false), (None, true)] {
         let (mut network, reference, mut other_account) = create_network();
         other_account.set(Category::IncomingCalls, MAX_BYTES);
-        let id = network.start_call(reference, OutgoingCall { timeout, ..create_call(vec![0; ARGUMENT_BYTES]) });
+        let id = network.start_call(reference, OutgoingCall { timeout, ..create_call(create_arguments()) });
         is_detached.then(|| network.endpoints[CALLER].call(id).detach());
         network.run_for(90 * SECOND);
         assert!(network.requests[HOST].is_empty());
@@ -38,7 +65,7 @@ fn wait_for_memory_beyond_call_timeout_with_a_longer_timeout_or_a_detached_call(
 
 /// Makes a call, and returns once the host has allocated its arguments, most of which are still unsent.
 fn start_transfer(network: &mut Network, reference: ReferenceId, detaches_at_start: bool) -> CallId {
-    let id = network.start_call(reference, create_call(vec![0; ARGUMENT_BYTES]));
+    let id = network.start_call(reference, create_call(create_arguments()));
     detaches_at_start.then(|| network.endpoints[CALLER].call(id).detach());
     for index in [CALLER, HOST].into_iter().cycle().take(20) {
         if get_host_usage(network) < ARGUMENT_BYTES {
@@ -61,7 +88,7 @@ fn starts_after_silence(network: &mut Network, other_account: &mut MemoryAccount
 }
 
 #[test]
-fn keep_the_arguments_of_a_detached_call_whose_caller_is_suspect() {
+fn request_again_the_arguments_of_a_detached_call_whose_caller_was_suspect() {
     for detaches_at_start in [true, false] {
         let (mut network, reference, mut other_account) = create_network();
         let id = start_transfer(&mut network, reference, detaches_at_start);
@@ -70,8 +97,8 @@ fn keep_the_arguments_of_a_detached_call_whose_caller_is_suspect() {
             [CALLER, HOST, CALLER].into_iter().for_each(|index| network.poll_endpoint(index));
             assert!(network.requests[HOST].is_empty());
         }
-        let is_started = starts_after_silence(&mut network, &mut other_account, MAX_BYTES);
-        assert!(is_started, "detaches_at_start={detaches_at_start}");
+        assert!(!starts_after_silence(&mut network, &mut other_account, MAX_BYTES));
+        expect_start_after_release(&mut network, other_account);
     }
 }
 
@@ -91,7 +118,7 @@ fn grant_no_scarce_memory_to_a_suspect_caller() {
     for is_detached in [false, true] {
         let (mut network, reference, mut other_account) = create_network();
         other_account.set(Category::IncomingCalls, MAX_BYTES);
-        let id = network.start_call(reference, create_call(vec![0; ARGUMENT_BYTES]));
+        let id = network.start_call(reference, create_call(create_arguments()));
         is_detached.then(|| network.endpoints[CALLER].call(id).detach());
         network.run_for(SECOND);
         network.isolated = Some(CALLER);
@@ -107,77 +134,110 @@ fn grant_no_scarce_memory_to_a_suspect_caller() {
 }
 
 #[test]
-fn honor_extra_credit_until_its_withdrawal_has_reached_the_caller() {
+fn request_again_a_payload_that_uses_extra_credit_without_room() {
     for silence_ms in (2500..7000).step_by(500) {
         let (mut network, reference, mut other_account) = create_network();
-        network.start_call(reference, create_call(vec![0; ARGUMENT_BYTES]));
+        network.start_call(reference, create_call(create_arguments()));
         network.run_until(|network| !network.requests[HOST].is_empty());
         network.answer_requests(HOST);
         network.isolated = Some(CALLER);
         network.run_for(Duration::from_millis(silence_ms));
         other_account.set(Category::IncomingCalls, MAX_BYTES);
-        let id = network.start_call(reference, create_call(vec![0; ARGUMENT_BYTES]));
+        let id = network.start_call(reference, create_call(create_arguments()));
         network.endpoints[CALLER].call(id).detach();
         network.run_for(Duration::ZERO);
         network.isolated = None;
         network.run_for(10 * SECOND);
-        assert_eq!(network.answer_requests(HOST).len(), 1, "silence_ms={silence_ms}");
+        assert_eq!(count_preemptions(&network), 1, "silence_ms={silence_ms}");
+        expect_start_after_release(&mut network, other_account);
         network.run_for(10 * SECOND);
-        drop(other_account);
         assert_eq!(network.endpoints[HOST].0.tables.node.quota.count_committed_bytes(), 0);
     }
 }
 
-fn starts_awaited_call_after_silence(other_bytes: usize) -> bool {
-    let (mut network, reference, mut other_account) = create_network();
-    start_transfer(&mut network, reference, false);
-    starts_after_silence(&mut network, &mut other_account, other_bytes)
-}
-
 #[test]
-fn complete_the_freed_arguments_of_a_suspect_caller_in_the_reserve() {
-    assert!(starts_awaited_call_after_silence(MAX_BYTES / 8 * 7));
-}
-
-/// A known issue (`journal/bugs/payload-memory/paused-peer-of-full-node.md`).
-#[test]
-#[should_panic(expected = "the call was refused")]
 fn complete_the_freed_arguments_of_a_suspect_caller_without_a_reserve() {
-    assert!(starts_awaited_call_after_silence(MAX_BYTES), "the call was refused");
+    for other_bytes in [MAX_BYTES / 8 * 7, MAX_BYTES] {
+        let (mut network, reference, mut other_account) = create_network();
+        let id = start_transfer(&mut network, reference, false);
+        starts_after_silence(&mut network, &mut other_account, other_bytes);
+        assert!(network.find_outcome(id).is_none(), "the call was refused");
+        expect_start_after_release(&mut network, other_account);
+    }
 }
 
-/// A known issue (`journal/bugs/payload-memory/paused-peer-of-full-node.md`).
 #[test]
-#[should_panic(expected = "the silent caller keeps the memory")]
+fn keep_the_arguments_of_a_silent_caller_that_nobody_needs() {
+    let (mut network, reference, _) = create_network();
+    start_transfer(&mut network, reference, false);
+    network.isolated = Some(CALLER);
+    network.run_for(10 * SECOND);
+    network.isolated = None;
+    network.run_until(|network| !network.requests[HOST].is_empty());
+    assert_eq!(count_preemptions(&network), 0);
+}
+
+#[test]
+fn reserve_the_whole_payload_of_a_caller_without_preemption_and_grant_it_no_extra_credit() {
+    let (mut network, reference, mut other_account) = create_network_without(Features::PREEMPTION);
+    start_transfer(&mut network, reference, false);
+    assert!(starts_after_silence(&mut network, &mut other_account, MAX_BYTES));
+    network.answer_requests(HOST);
+    network.start_call(reference, create_call(create_arguments()));
+    network.run_for(SECOND);
+    expect_start_after_release(&mut network, other_account);
+    // It follows within the lifetime of extra credit.
+    let mut other_account = MemoryAccount::new(&network.endpoints[HOST].0.tables.node.quota);
+    other_account.set(Category::IncomingCalls, MAX_BYTES);
+    network.start_call(reference, create_call(create_arguments()));
+    network.run_for(SECOND);
+    expect_start_after_release(&mut network, other_account);
+    assert_eq!(count_preemptions(&network), 0);
+}
+
+#[test]
+fn end_a_preempted_call_at_both_ends_if_it_times_out() {
+    let (mut network, reference, mut other_account) = create_network();
+    let id = start_transfer(&mut network, reference, false);
+    starts_after_silence(&mut network, &mut other_account, MAX_BYTES);
+    network.run_for(30 * SECOND);
+    let outcome = format!("{:?}", network.find_outcome(id));
+    assert!(outcome.contains("NotExecuted") && outcome.contains("BufferedBytes"), "outcome={outcome}");
+    assert_eq!(count_preemptions(&network), 1);
+    // The channels of later messages have the same numbers at both ends.
+    network.start_call(reference, create_call(create_arguments()));
+    network.run_for(SECOND);
+    expect_start_after_release(&mut network, other_account);
+    network.run_for(10 * SECOND);
+    assert_eq!([CALLER, HOST].map(|index| network.endpoints[index].statistics().buffered_bytes), [0, 0]);
+}
+
+#[test]
 fn serve_a_healthy_caller_beside_the_detached_call_of_a_silent_one() {
     let (mut network, reference, mut other_account) = create_network();
     let healthy_reference = network.obtain_reference(CALLEE, HOST);
     start_transfer(&mut network, reference, true);
     network.isolated = Some(CALLER);
     other_account.set(Category::IncomingCalls, MAX_BYTES / 8 * 7 - ARGUMENT_BYTES / 2 * 3);
-    network.endpoints[CALLEE].reference(healthy_reference).start_call(create_call(vec![0; ARGUMENT_BYTES])).unwrap();
+    network.endpoints[CALLEE].reference(healthy_reference).start_call(create_call(create_arguments())).unwrap();
     network.run_for(Config::default().call_timeout);
     assert!(!network.requests[HOST].is_empty(), "the silent caller keeps the memory");
 }
 
-/// A known issue (`journal/bugs/payload-memory/paused-peer-of-full-node.md`).
 #[test]
-#[should_panic(expected = "the host exceeds max_buffered_bytes")]
 fn keep_a_payload_within_the_limit_that_uses_withdrawn_credit() {
     let (mut network, reference, mut other_account) = create_network();
-    network.start_call(reference, create_call(vec![0; ARGUMENT_BYTES]));
+    network.start_call(reference, create_call(create_arguments()));
     network.run_until(|network| !network.requests[HOST].is_empty());
     network.answer_requests(HOST);
     network.isolated = Some(CALLER);
     network.run_for(6 * SECOND);
-    network.start_call(reference, create_call(vec![0; ARGUMENT_BYTES]));
+    network.start_call(reference, create_call(create_arguments()));
     starts_after_silence(&mut network, &mut other_account, MAX_BYTES - ARGUMENT_BYTES / 2);
     assert!(get_host_usage(&network) <= MAX_BYTES, "the host exceeds max_buffered_bytes");
 }
 
-/// A known issue (`journal/bugs/payload-memory/queued-result-of-dead-host.md`).
 #[test]
-#[should_panic(expected = "the second call has ended after")]
 fn time_out_a_result_that_waits_behind_another_from_a_dead_host() {
     let caller_config = Config { max_buffered_bytes_per_peer: 128 * KIB, ..Config::default() };
     let mut network = Network::with_configs([caller_config, Config::default(), Config::default()]);

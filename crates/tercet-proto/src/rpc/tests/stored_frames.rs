@@ -194,6 +194,12 @@ fn encode_frames_that_start_with_the_stored_bytes() {
 }
 
 #[test]
+fn encode_the_frames_of_preemption_as_stored() {
+    let frames = [StreamFrame::Preempt(ChannelId(7)), StreamFrame::Reopen(ChannelId(7))];
+    assert_eq!(frames.map(|frame| frame.encode_to_vec()), [[45, 7], [46, 7]]);
+}
+
+#[test]
 fn decode_the_stored_frames() {
     let (rpc_frames, packet_frames) = load_stored_frames();
     for (stored, expected) in rpc_frames.iter().zip(encode_rpc_frames()) {

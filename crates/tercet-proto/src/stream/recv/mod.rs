@@ -3,16 +3,15 @@
 mod payload;
 
 use std::collections::VecDeque;
-use std::mem::replace;
 use std::task::Poll;
 
 use bytes::Bytes;
 
-use self::payload::PayloadQueue;
+use self::payload::{Payload, Payloads};
 use super::buffer::RecvBuffer;
 use super::usage::{ChannelMap, Metered, Usage};
 use super::window::{BULK_WINDOW_BYTES, Window};
-use super::{INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, StreamContext, StreamFrame, StreamId};
+use super::{INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, PayloadKind, StreamContext, StreamFrame, StreamId};
 use crate::deficit::Deficit;
 use crate::link::Backlog;
 use crate::memory::Category;
@@ -33,7 +32,7 @@ pub(super) struct Receivers {
     sweep_at: Option<Time>,
     /// The latest window if it was large. A stream that follows before the next sweep starts with it.
     bulk_window: usize,
-    payloads: PayloadQueue,
+    payloads: Payloads,
     /// What the streams are owed of the allowance that payloads have taken.
     deficit: Deficit,
 }
@@ -44,7 +43,7 @@ struct Receiver {
     id: StreamId,
     buffer: RecvBuffer,
     /// Replaces `buffer` in the channel of a payload, which has no reader.
-    payload: Option<Vec<u8>>,
+    payload: Option<Payload>,
     consumed: u64,
     received: u64,
     /// The limit in the last `Credit` frame.
@@ -61,17 +60,17 @@ struct Receiver {
     /// Present from the first read on.
     window: Option<Window>,
     is_credit_queued: bool,
-    is_granted_result: bool,
-    /// Its payload keeps its memory while the sender is suspect.
-    is_retained: bool,
 }
 
 impl Receivers {
-    /// `payload_length` is absent for a stream.
-    pub fn insert(&mut self, channel: ChannelId, id: StreamId, payload_length: Option<u64>) {
-        let max_limit = payload_length.unwrap_or(INITIAL_CREDIT_BYTES as u64 / 2);
-        let (payload, expected_length) = (payload_length.map(|_| Vec::new()), payload_length);
-        self.channels.insert(channel, Receiver { id, payload, max_limit, expected_length, ..Receiver::default() });
+    pub fn insert_stream(&mut self, channel: ChannelId, id: StreamId) {
+        self.channels
+            .insert(channel, Receiver { id, max_limit: INITIAL_CREDIT_BYTES as u64 / 2, ..Receiver::default() });
+    }
+
+    pub fn insert_payload(&mut self, channel: ChannelId, id: StreamId, kind: PayloadKind, length: usize) {
+        let payload = Some(Payload::new(channel, kind, length));
+        self.channels.insert(channel, Receiver { id, payload, max_limit: length as u64, ..Receiver::default() });
     }
 
     pub fn set_declared_length(&mut self, channel: ChannelId, length: Option<u64>) {
@@ -87,10 +86,12 @@ impl Receivers {
     /// Returns the unread bytes of a stream, or a payload, if all of its bytes have arrived.
     pub fn remove(&mut self, context: &mut StreamContext, channel: ChannelId) -> (Option<RecvBuffer>, Option<Vec<u8>>) {
         let Some(receiver) = self.channels.remove(channel) else { return (None, None) };
-        self.payloads.remove(channel);
+        let Receiver { buffer, payload, length, received, .. } = *receiver;
+        if let Some(payload) = &payload {
+            self.payloads.remove(context, channel, payload);
+        }
         self.update_account(context);
-        let (end, Receiver { buffer, payload, length, expected_length, .. }) = (Some(receiver.received), *receiver);
-        ((length == end).then_some(buffer), payload.filter(|bytes| expected_length == end && !bytes.is_empty()))
+        ((length == Some(received)).then_some(buffer), payload.and_then(Payload::into_complete_bytes))
     }
 
     pub fn usage(&self) -> Usage {
@@ -98,13 +99,18 @@ impl Receivers {
     }
 
     pub fn update_account(&mut self, context: &mut StreamContext) {
-        let result_bytes = self.usage().results;
-        context.account.update_result_bytes(replace(&mut self.payloads.result_bytes, result_bytes), result_bytes);
         context.account.set(Category::RecvStreams, self.usage().count_bytes());
+        self.payloads.update_pools(context, self.usage());
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        [self.sweep_at, self.budget_deadline, self.payloads.next_deadline()].into_iter().flatten().min()
+        let deadline = [self.sweep_at, self.budget_deadline].into_iter().flatten();
+        Some(deadline.fold(self.payloads.next_deadline(self.usage()), Time::min)).filter(|&time| time < Time::MAX)
+    }
+
+    /// No payload counts as stalled because this node has not read its sockets.
+    pub fn handle_stall(&mut self, now: Time) {
+        self.payloads.record_progress(now);
     }
 
     /// Returns the next bytes, or `None` after the last one.
@@ -112,7 +118,7 @@ impl Receivers {
         self.update(channel, |stream, _| stream.read(context)).expect("the application's open handle names a stream")
     }
 
-    /// Returns why the channel ends, if `bytes` complete a payload or exceed a limit.
+    /// Returns why the channel ends, if the `bytes` of a stream exceed a limit.
     pub fn handle_data(
         &mut self,
         context: &mut StreamContext,
@@ -126,21 +132,14 @@ impl Receivers {
         {
             return Err("stream data exceeds its credit or length");
         }
-        let uncredited_bytes = match &receiver.payload {
-            Some(_) if receiver.initial_end.is_none() => receiver.max_limit as usize,
-            None if end > receiver.limit && receiver.find_waiting_window().is_none() => bytes.len(),
-            _ => 0,
-        };
+        let is_uncredited = end > receiver.limit && receiver.find_waiting_window().is_none();
         // A correct sender exceeds the initial credit only with bytes that crossed a lower limit, so those need memory.
-        let total = self.usage().uncredited + uncredited_bytes;
-        if uncredited_bytes > 0
-            && total > INITIAL_CREDIT_BYTES + self.payloads.max_extra_credit
-            && let Err(error) = context.check_memory(total, uncredited_bytes)
+        let total = self.usage().uncredited + bytes.len();
+        if is_uncredited
+            && total > INITIAL_CREDIT_BYTES
+            && let Err(error) = context.check_memory(total, bytes.len())
         {
             return Ok(Some(StreamError::Broken(error.into())));
-        }
-        if receiver.payload.is_some() {
-            return Ok(self.extend_payload(context, id, &bytes));
         }
         let is_read_at_once =
             receiver.find_waiting_window().is_some_and(|window| bytes.len() <= window.max_chunk_bytes);
@@ -186,10 +185,10 @@ impl Receivers {
             }
         }
         self.budget_deadline = self.grant_credit(context);
-        let Usage { promised, payloads, .. } = self.usage();
+        let promised = self.usage().promised;
         let needs_sweep = promised > 0 || self.bulk_window > 0;
         self.sweep_at = needs_sweep.then(|| self.sweep_at.unwrap_or(now + context.compute_credit_lifetime() / 4));
-        context.account.set_promised_bytes(promised + self.payloads.count_promised_bytes().saturating_sub(payloads));
+        context.account.set_promised_bytes(promised);
         context.report_usage(Incoming, self.usage(), Backlog::default());
     }
 
@@ -201,7 +200,7 @@ impl Receivers {
     }
 
     pub fn has_waiters(&self) -> bool {
-        !(self.credit_queue.is_empty() && self.payloads.blocked.is_empty())
+        !self.credit_queue.is_empty() || self.has_blocked_payloads()
     }
 
     /// Returns the channels that can progress only with further credit.
@@ -210,7 +209,7 @@ impl Receivers {
             (stream.limit > 0 || stream.initial_end.is_some()) && stream.consumed == stream.compute_admitted_end()
         };
         let streams = self.credit_queue.iter().filter(move |&&id| self.channels.get(id).is_some_and(is_exhausted));
-        streams.chain(&self.payloads.blocked).copied()
+        streams.chain(self.payloads.list_blocked()).copied()
     }
 
     /// Returns the length of the streams' buffers, which must equal `Usage::buffered`.
@@ -262,9 +261,7 @@ impl Metered for Receiver {
     fn compute_usage(&self) -> Usage {
         let expected = (self.length.unwrap_or(self.compute_admitted_end()) - self.received) as usize;
         if let Some(payload) = &self.payload {
-            let uncredited = self.initial_end.unwrap_or(0) as usize;
-            let results = if self.is_granted_result { payload.capacity() } else { 0 };
-            return Usage { payloads: payload.capacity(), results, uncredited, expected, ..Usage::default() };
+            return Usage { expected, ..payload.compute_usage() };
         }
         let limit = self.length.unwrap_or(u64::MAX).min(self.limit);
         Usage {
@@ -272,6 +269,7 @@ impl Metered for Receiver {
             buffered: (self.received - self.consumed) as usize,
             payloads: 0,
             results: 0,
+            uncredited_payloads: 0,
             uncredited: self.received.saturating_sub(limit.max(self.consumed)) as usize,
             expected,
             held: 0,

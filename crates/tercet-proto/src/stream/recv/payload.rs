@@ -1,242 +1,443 @@
 //! The memory of incoming large payloads.
 //!
-//! A payload gets memory for all of its bytes at once, so partial payloads cannot deadlock. Those beyond the initial credit
-//! wait for it in order. That credit grows while it is exceeded, so that a series of payloads waits only once.
+//! A payload gets memory for all of its bytes at once, so partial payloads cannot deadlock. Its sender keeps all of it, so the
+//! receiver can take that memory back without loss: it discards what has arrived, and requests the payload again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::{Receiver, Receivers};
-use crate::link::Link;
-use crate::memory::{Category, Overdraft, RETRY_INTERVAL, Reservation};
+use crate::memory::{Category, Pool, Waiter};
 use crate::packet::ChannelId;
 use crate::stream::ChannelKey::Recv;
 use crate::stream::progress::ProgressTracker;
-use crate::stream::{INITIAL_CREDIT_BYTES, StreamContext, StreamFrame};
+use crate::stream::usage::{Metered, Usage};
+use crate::stream::{INITIAL_CREDIT_BYTES, PayloadKind, StreamContext, StreamFrame};
 use crate::timers::PROBE_INTERVAL;
 use crate::transfer::Direction::Incoming;
-use crate::{Limit, LimitError, StreamError, Time};
+use crate::wire::Violation;
+use crate::{Features, Limit, LimitError, StreamError, Time};
+
+/// A session whose payloads get no byte for this long yields their memory if it is needed. Each repetition doubles it.
+const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
+/// Results come first, since calls wait for them.
+const KINDS: [PayloadKind; 2] = [PayloadKind::Result, PayloadKind::Arguments];
+
+pub(super) struct Payload {
+    bytes: Vec<u8>,
+    length: usize,
+    kind: PayloadKind,
+    state: PayloadState,
+    /// The link's channel for its bytes. Frames always name its first one.
+    link_channel: ChannelId,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum PayloadState {
+    /// Its first bytes or its `Blocked` frame follow.
+    Announced,
+    /// It has neither memory nor credit.
+    Blocked,
+    /// Its pool has admitted it.
+    Admitted,
+    /// It uses the initial credit of a sender that cannot repeat it, so no pool could refuse it.
+    Exempt,
+    /// It was discarded, and its `Reopen` frame follows.
+    Preempted,
+}
 
 #[derive(Default)]
-pub(super) struct PayloadQueue {
-    /// The payloads that need more credit.
-    pub blocked: BTreeSet<ChannelId>,
-    wait: Option<Box<MemoryWait>>,
-    overdraft: Option<Overdraft>,
-    /// That of the first blocked payload, until its memory is allocated.
-    reservation: Option<Reservation>,
-    /// What the node's total of incoming results has of this session.
-    pub result_bytes: usize,
-    /// What was added to the initial credit, and until when.
+pub(super) struct Payloads {
+    /// By [`PayloadKind`]. Each kind has its own pool, and must not wait behind the other.
+    queues: [PayloadQueue; 2],
+    /// The first channel of each payload that has another, by that link channel.
+    reopened: BTreeMap<ChannelId, ChannelId>,
+    /// When to check that payloads with memory still arrive.
+    stall_check_at: Time,
+    /// The preemptions after a stall since the last complete payload.
+    stall_count: u32,
+    /// What the sender was told that it may add to its initial credit, and until when. No memory is set aside for it.
     extra_credit: usize,
     credit_expiry: Time,
-    /// The most extra credit that the sender may still use, because it may not have learned of a withdrawal.
-    pub max_extra_credit: usize,
-    is_withdrawal_overdue: bool,
+}
+
+#[derive(Default)]
+struct PayloadQueue {
+    /// The payloads that need more credit, in the order of their calls.
+    channels: BTreeSet<ChannelId>,
+    /// Of the first one.
+    wait: Option<Box<MemoryWait>>,
+    /// What the pool has of this session.
+    pool_bytes: usize,
 }
 
 struct MemoryWait {
     limit: LimitError,
-    retry_at: Time,
-    /// The node's count of served waits, and since when it has had this value.
-    served_count: usize,
+    /// Absent while it waits for the session's other payloads.
+    waiter: Option<Waiter>,
+    /// Since when neither the pool nor the session has made progress, and when that fails the payload.
     stalled_since: Time,
+    deadline: Time,
 }
 
-impl PayloadQueue {
-    pub fn remove(&mut self, channel: ChannelId) {
-        self.reservation.take_if(|_| self.blocked.first() == Some(&channel));
-        if self.blocked.remove(&channel) && self.blocked.is_empty() {
-            self.wait = None;
+impl Payload {
+    pub fn new(channel: ChannelId, kind: PayloadKind, length: usize) -> Self {
+        Self { bytes: Vec::new(), length, kind, state: PayloadState::Announced, link_channel: channel }
+    }
+
+    pub fn compute_usage(&self) -> Usage {
+        let payloads = if self.has_memory() { self.length } else { 0 };
+        let results = if self.kind == PayloadKind::Result { payloads } else { 0 };
+        let uncredited_payloads = if self.state == PayloadState::Exempt { self.length } else { 0 };
+        Usage { payloads, results, uncredited_payloads, ..Usage::default() }
+    }
+
+    pub fn into_complete_bytes(self) -> Option<Vec<u8>> {
+        (self.bytes.len() == self.length).then_some(self.bytes)
+    }
+
+    fn has_memory(&self) -> bool {
+        matches!(self.state, PayloadState::Admitted | PayloadState::Exempt)
+    }
+}
+
+impl Payloads {
+    pub fn remove(&mut self, context: &mut StreamContext, channel: ChannelId, payload: &Payload) {
+        let queue = &mut self.queues[payload.kind as usize];
+        if queue.channels.remove(&channel) && queue.channels.is_empty() {
+            queue.wait = None;
+        }
+        if self.reopened.remove(&payload.link_channel).is_some() {
+            context.link.close_channel(Recv(payload.link_channel));
+        }
+        if payload.kind == PayloadKind::Arguments && payload.bytes.len() == payload.length {
+            // Its call takes over the charge, so that no waiter finds these bytes free in between.
+            context.account.add(Category::IncomingCalls, payload.length);
         }
     }
 
-    pub fn next_deadline(&self) -> Option<Time> {
-        self.wait
-            .iter()
-            .map(|wait| wait.retry_at)
-            .chain((self.max_extra_credit > 0).then_some(self.credit_expiry))
-            .min()
+    #[inline]
+    pub fn update_pools(&mut self, context: &StreamContext, Usage { payloads, results, .. }: Usage) {
+        for (kind, byte_count) in [(PayloadKind::Arguments, payloads - results), (PayloadKind::Result, results)] {
+            let previous = std::mem::replace(&mut self.queues[kind as usize].pool_bytes, byte_count);
+            context.account.update_partial_bytes(select_pool(kind), previous, byte_count);
+        }
+    }
+
+    pub fn list_blocked(&self) -> impl Iterator<Item = &ChannelId> {
+        self.queues.iter().flat_map(|queue| &queue.channels)
+    }
+
+    pub fn next_deadline(&self, usage: Usage) -> Time {
+        let find_deadline = |queue: &PayloadQueue| queue.wait.as_ref().map_or(Time::MAX, |wait| wait.deadline);
+        let stall_check_at = if usage.payloads > 0 { self.stall_check_at } else { Time::MAX };
+        let credit_expiry = if self.extra_credit > 0 { self.credit_expiry } else { Time::MAX };
+        find_deadline(&self.queues[0]).min(find_deadline(&self.queues[1])).min(stall_check_at).min(credit_expiry)
+    }
+
+    /// Restarts the time after which the payloads count as stalled.
+    pub fn record_progress(&mut self, now: Time) {
+        self.stall_check_at = now + STALL_TIMEOUT.saturating_mul(2u32.saturating_pow(self.stall_count));
     }
 
     fn send_extra_credit(&mut self, context: &mut StreamContext, byte_count: usize) {
-        (self.extra_credit, self.credit_expiry) = (byte_count, context.link.now() + context.compute_credit_lifetime());
-        self.max_extra_credit = self.max_extra_credit.max(byte_count);
-        context.send_frame(StreamFrame::ExtraCredit(byte_count));
-    }
-
-    /// Returns the extra credit that other sessions cannot get.
-    pub fn count_promised_bytes(&self) -> usize {
-        if self.is_withdrawal_overdue { self.max_extra_credit } else { self.extra_credit }
-    }
-
-    /// Withdraws unused extra credit. A payload that crosses the withdrawal cannot wait for memory, so the credit stays
-    /// valid until a lifetime after the sender has answered.
-    fn expire_extra_credit(&mut self, context: &mut StreamContext) {
-        let now = context.link.now();
-        if self.max_extra_credit == 0 || now < self.credit_expiry {
-            return;
+        self.credit_expiry = context.link.now() + context.compute_credit_lifetime();
+        if std::mem::replace(&mut self.extra_credit, byte_count) != byte_count {
+            context.send_frame(StreamFrame::ExtraCredit(byte_count));
         }
-        if self.extra_credit > 0 {
-            return self.send_extra_credit(context, 0);
-        }
-        let since = context.link.get().and_then(Link::unacknowledged_since);
-        let is_overdue =
-            since.is_some_and(|since| since + PROBE_INTERVAL <= now) && !context.link.is_peer_port_closed();
-        if !std::mem::replace(&mut self.is_withdrawal_overdue, is_overdue) && !is_overdue {
-            self.max_extra_credit = 0;
-        }
-        self.credit_expiry = now + context.compute_credit_lifetime();
-    }
-
-    /// Returns whether `length` bytes may be allocated beside `allocated` ones. If not, starts or continues a wait.
-    fn poll_memory(&mut self, context: &mut StreamContext, allocated: usize, length: usize, is_result: bool) -> bool {
-        let (now, served_count) = (context.link.now(), context.account.served_wait_count());
-        let stalled_wait = self.wait.as_ref().filter(|wait| wait.served_count == served_count && allocated == 0);
-        let stalled_since = stalled_wait.map_or(now, |wait| wait.stalled_since);
-        // One payload may exceed the peer's limit by itself.
-        let result = match allocated {
-            0 if is_result && !context.link.is_suspect() => {
-                self.overdraft = None;
-                context.account.admit_result(length).map(|overdraft| self.overdraft = overdraft)
-            }
-            0 if stalled_since + RETRY_INTERVAL <= now && context.account.get(Category::IncomingCalls) < length => {
-                context.account.check_stalled_arguments(length)
-            }
-            0 => context.account.check(length),
-            _ if is_result => {
-                context.check_memory(allocated + length, length).and(context.account.check_result(length))
-            }
-            _ => context.check_memory(allocated + length, length),
-        };
-        let may_pass_results = allocated == 0 && !is_result;
-        let Some(limit) = result.err().filter(|_| {
-            !(may_pass_results && context.account.admit_arguments_beside_results(length, &mut self.reservation))
-        }) else {
-            if self.wait.take().is_some_and(|wait| wait.limit.limit == Limit::BufferedBytes) {
-                context.account.record_served_wait();
-            }
-            return true;
-        };
-        let wait = MemoryWait { limit, retry_at: now + RETRY_INTERVAL, served_count, stalled_since };
-        if self.wait.replace(Box::new(wait)).is_none() {
-            context.send_frame(StreamFrame::PayloadsQueued(limit));
-        }
-        false
     }
 }
 
 impl Receivers {
     pub fn is_payload(&self, channel: ChannelId) -> bool {
-        self.channels.get(channel).is_some_and(|receiver| receiver.payload.is_some())
+        self.find_payload(channel).is_some()
+    }
+
+    /// Returns the channel by which frames name the stream or payload whose bytes arrive on `link_channel`.
+    #[inline]
+    pub fn resolve_channel(&self, link_channel: ChannelId) -> ChannelId {
+        self.payloads.reopened.get(&link_channel).copied().unwrap_or(link_channel)
+    }
+
+    pub fn has_blocked_payloads(&self) -> bool {
+        self.payloads.queues.iter().any(|queue| !queue.channels.is_empty())
     }
 
     pub fn find_queue_limit(&self, channel: ChannelId) -> Option<LimitError> {
-        self.payloads.wait.as_ref().filter(|_| self.payloads.blocked.contains(&channel)).map(|wait| wait.limit)
+        let queue = self.payloads.queues.iter().find(|queue| queue.channels.contains(&channel))?;
+        Some(queue.wait.as_ref()?.limit)
     }
 
-    /// Returns the first payload that waits for memory, its limit, and since when no waiter of the node was served.
-    pub fn find_stalled_payload(&self) -> Option<(ChannelId, LimitError, Time)> {
-        // A payload that is arriving frees its memory or times out by itself.
-        let wait = self.payloads.wait.as_ref().filter(|_| self.usage().payloads == 0)?;
-        Some((*self.payloads.blocked.first()?, wait.limit, wait.stalled_since))
-    }
-
-    /// Grants credit to the next payload if there is memory and an allowance for it, and returns its channel.
-    pub fn grant_payload(&mut self, context: &mut StreamContext, progress: &ProgressTracker) -> Option<ChannelId> {
-        let channel = *self.payloads.blocked.first()?;
-        let Receiver { expected_length, limit, .. } = *self.channels.get(channel)?;
-        let (length, remainder) = (expected_length? as usize, (expected_length? - limit) as usize);
-        let is_result = !progress.is_at_host(Recv(channel));
-        if limit == 0 && must_yield_memory(context, length) {
-            // The wait starts anew once the peer answers.
-            (self.payloads.wait, self.payloads.reservation) = (None, None);
-            return None;
-        }
-        if limit == 0 && !self.payloads.poll_memory(context, self.usage().payloads, length, is_result) {
-            return None;
-        }
-        let byte_count @ 1.. = context.take_payload_allowance(Incoming, remainder, remainder) else {
-            return None;
-        };
-        self.payloads.reservation = None;
-        self.channels.update(channel, |receiver, _| {
-            if limit == 0 {
-                (receiver.payload, receiver.is_granted_result) = (Some(Vec::with_capacity(length)), is_result);
+    /// Grants credit to payloads, as far as there is memory and an allowance for them. Returns one that must fail.
+    ///
+    /// The calls behind a payload can hold the memory for which it waits, so a wait ends once its pool has served nobody
+    /// for the payload's timeout.
+    pub fn grant_payloads(
+        &mut self,
+        context: &mut StreamContext,
+        progress: &mut ProgressTracker,
+    ) -> Option<(ChannelId, LimitError)> {
+        let now = context.link.now();
+        for kind in KINDS {
+            while let Some(&channel) = self.payloads.queues[kind as usize].channels.first() {
+                if self.grant_payload(context, channel) == Some(true) {
+                    progress.record_consumption(Recv(channel), now);
+                    continue;
+                }
+                let Some(wait) = &mut self.payloads.queues[kind as usize].wait else { break };
+                wait.deadline = wait.stalled_since + progress.terms(Recv(channel))?.timeout;
+                // A payload that is arriving frees its memory or times out by itself.
+                if self.channels.usage().payloads > 0 {
+                    wait.deadline = Time::MAX;
+                } else if wait.deadline <= now {
+                    return Some((channel, wait.limit));
+                }
+                break;
             }
-            receiver.send_limit(context, channel, limit + byte_count as u64);
-        });
-        self.update_account(context);
-        if !self.credit_queue.is_empty() {
-            self.deficit.record_overtaking(byte_count);
         }
-        if byte_count == remainder {
-            self.payloads.remove(channel);
-        }
-        let credit = (2 * self.usage().payloads).min(context.compute_stream_share());
-        if limit == 0 && credit > INITIAL_CREDIT_BYTES + self.payloads.extra_credit {
-            self.payloads.send_extra_credit(context, credit - INITIAL_CREDIT_BYTES);
-        }
-        Some(channel)
+        None
     }
 
-    /// Takes back unused extra credit, and the memory that a suspect peer has not filled if the node is short of it.
+    /// Withdraws unused extra credit, and preempts the payloads of a stalled sender if the node needs their memory.
     pub fn release_unused_memory(&mut self, context: &mut StreamContext) {
-        self.payloads.expire_extra_credit(context);
-        if context.link.is_suspect() || self.usage().payloads == 0 {
-            self.payloads.overdraft = None;
+        let now = context.link.now();
+        if self.payloads.extra_credit > 0 && self.payloads.credit_expiry <= now {
+            self.payloads.send_extra_credit(context, 0);
         }
-        if self.usage().payloads > 0 && must_yield_memory(context, 0) {
-            let is_port_closed = context.link.is_peer_port_closed();
-            for channel in self.channels.list_ids() {
-                self.channels.update(channel, |Receiver { payload, is_retained, .. }, _| {
-                    payload.as_mut().filter(|_| !*is_retained || is_port_closed).map(Vec::shrink_to_fit)
-                });
-            }
+        if self.usage().payloads == 0 || now < self.payloads.stall_check_at {
+            return;
         }
-        self.update_account(context);
-    }
-
-    pub fn set_retained(&mut self, channel: ChannelId, is_retained: bool) {
-        self.channels.update(channel, |receiver, _| receiver.is_retained = is_retained);
+        self.payloads.stall_check_at = now + PROBE_INTERVAL;
+        let is_needed = context.account.has_node_waiters()
+            || (context.link.is_suspect() && context.account.check_retention().is_err());
+        if !is_needed || !can_preempt(context) {
+            return;
+        }
+        // Without unused credit, a sender that answers waits for this node's link.
+        let has_credit = |receiver: &Receiver| receiver.payload.is_some() && receiver.compute_usage().expected > 0;
+        let mut receivers = self.channels.list_ids().into_iter().filter_map(|channel| self.channels.get(channel));
+        if context.link.is_unresponsive() || receivers.any(has_credit) {
+            self.preempt_payloads(context, ChannelId::MESSAGES);
+            self.payloads.stall_count += 1;
+        }
     }
 
     /// Ignores a payload that has started without credit.
     pub(super) fn queue_payload(&mut self, channel: ChannelId) {
-        self.channels.update(channel, |receiver, _| {
-            if receiver.initial_end.is_none() {
-                (receiver.initial_end, receiver.max_limit) = (Some(0), 0);
-                self.payloads.blocked.insert(channel);
+        if self.find_payload(channel).is_some_and(|payload| payload.state == PayloadState::Announced) {
+            self.reset_payload(channel, PayloadState::Blocked);
+        }
+    }
+
+    /// Does nothing for a payload that has ended, whose `Stop` also closes `link_channel` at its sender.
+    pub fn reopen_payload(
+        &mut self,
+        context: &mut StreamContext,
+        channel: ChannelId,
+        link_channel: ChannelId,
+    ) -> Result<(), Violation> {
+        let Some(receiver) = self.channels.get(channel) else { return Ok(()) };
+        if receiver.payload.as_ref().is_none_or(|payload| payload.state != PayloadState::Preempted) {
+            return Err("a reopened channel was not preempted");
+        }
+        context.link.open_channel(Recv(link_channel));
+        self.payloads.reopened.insert(link_channel, channel);
+        self.update_payload(channel, |payload| {
+            payload.state = PayloadState::Blocked;
+            payload.link_channel = link_channel;
+        });
+        Ok(())
+    }
+
+    /// Returns why the channel ends, if it does.
+    pub fn extend_payload(
+        &mut self,
+        context: &mut StreamContext,
+        (channel, link_channel): (ChannelId, ChannelId),
+        bytes: &[u8],
+    ) -> Result<Option<StreamError>, Violation> {
+        let Some(Receiver { payload: Some(payload), max_limit, .. }) = self.channels.get(channel) else {
+            return Ok(None);
+        };
+        // The link may have delivered these bytes before their channel was closed.
+        if payload.state == PayloadState::Preempted || payload.link_channel != link_channel {
+            return Ok(None);
+        }
+        if (payload.bytes.len() + bytes.len()) as u64 > *max_limit {
+            return Err("stream data exceeds its credit or length");
+        }
+        if payload.state == PayloadState::Announced {
+            match self.admit_uncredited(context, channel, payload.kind, payload.length) {
+                Ok(()) => {}
+                Err(_) if can_preempt(context) => {
+                    self.preempt_payloads(context, channel);
+                    return Ok(None);
+                }
+                Err(error) => return Ok(Some(StreamError::Broken(error.into()))),
             }
+        }
+        let is_complete = self.channels.update(channel, |receiver, _| {
+            let payload = receiver.payload.as_mut()?;
+            payload.bytes.reserve_exact(payload.length - payload.bytes.len());
+            payload.bytes.extend_from_slice(bytes);
+            receiver.received = payload.bytes.len() as u64;
+            Some(payload.bytes.len() == payload.length)
+        }) == Some(Some(true));
+        if is_complete {
+            self.payloads.stall_count = 0;
+        }
+        self.payloads.record_progress(context.link.now());
+        self.payloads.credit_expiry = context.link.now() + context.compute_credit_lifetime();
+        Ok(is_complete.then_some(StreamError::Stopped))
+    }
+
+    /// Returns whether the payload has got credit.
+    fn grant_payload(&mut self, context: &mut StreamContext, channel: ChannelId) -> Option<bool> {
+        let &Receiver { payload: Some(Payload { kind, length, state, .. }), limit, received, .. } =
+            self.channels.get(channel)?
+        else {
+            return None;
+        };
+        let wait = self.payloads.queues[kind as usize].wait.take();
+        let has_waited = wait.as_ref().is_some_and(|wait| wait.waiter.is_some());
+        // A sender that does not answer leaves the queue, and its wait starts anew once it answers.
+        if state != PayloadState::Admitted {
+            if state == PayloadState::Preempted || context.link.is_suspect() {
+                return None;
+            }
+            self.acquire_in_turn(context, kind, length, wait)?;
+        }
+        let remainder = length - limit as usize;
+        let byte_count = context.take_payload_allowance(Incoming, remainder, remainder);
+        // A payload that waits for the link holds no memory, unless it would lose its turn in the pool.
+        if byte_count > 0 || has_waited {
+            self.update_payload(channel, |payload| payload.state = PayloadState::Admitted);
+        }
+        self.update_account(context);
+        if limit == received && (byte_count > 0 || has_waited) {
+            self.payloads.record_progress(context.link.now());
+        }
+        if byte_count == 0 {
+            return None;
+        }
+        self.channels.update(channel, |receiver, _| receiver.send_limit(context, channel, limit + byte_count as u64));
+        if !self.credit_queue.is_empty() {
+            self.deficit.record_overtaking(byte_count);
+        }
+        if byte_count == remainder {
+            self.payloads.queues[kind as usize].channels.remove(&channel);
+        }
+        // The initial credit grows while it is exceeded, so that a series of payloads waits only once.
+        let credit = (2 * self.usage().payloads).min(context.compute_stream_share());
+        if limit == 0
+            && credit > INITIAL_CREDIT_BYTES + self.payloads.extra_credit
+            && can_preempt(context)
+            && !context.account.has_node_waiters()
+        {
+            self.payloads.send_extra_credit(context, credit - INITIAL_CREDIT_BYTES);
+        }
+        Some(true)
+    }
+
+    /// Charges `length` bytes for the first payload of `kind`, or starts or continues its `wait`.
+    fn acquire_in_turn(
+        &mut self,
+        context: &mut StreamContext,
+        kind: PayloadKind,
+        length: usize,
+        mut wait: Option<Box<MemoryWait>>,
+    ) -> Option<()> {
+        let mut waiter = wait.as_mut().and_then(|wait| wait.waiter.take());
+        let Err(limit) = self.acquire_memory(context, kind, length, &mut waiter) else { return Some(()) };
+        if wait.is_none() {
+            context.send_frame(StreamFrame::PayloadsQueued(limit));
+        }
+        let stalled_since = match (wait.filter(|wait| wait.deadline < Time::MAX), &waiter) {
+            (Some(wait), Some(waiter)) => wait.stalled_since.max(waiter.served_at),
+            _ => context.link.now(),
+        };
+        let wait = MemoryWait { limit, waiter, stalled_since, deadline: Time::MAX };
+        self.payloads.queues[kind as usize].wait = Some(Box::new(wait));
+        None
+    }
+
+    fn acquire_memory(
+        &mut self,
+        context: &mut StreamContext,
+        kind: PayloadKind,
+        length: usize,
+        waiter: &mut Option<Waiter>,
+    ) -> Result<(), LimitError> {
+        // One payload may exceed the peer's limit by itself.
+        if let held_bytes @ 1.. = self.usage().payloads {
+            let maximum = context.link.config().max_buffered_bytes_per_peer;
+            Limit::BufferedBytesPerPeer.check(held_bytes + length, maximum).inspect_err(|_| *waiter = None)?;
+        }
+        let session = (context.partition, context.link.key());
+        context.account.acquire(context.link.now(), (select_pool(kind), length), session, waiter)?;
+        self.payloads.queues[kind as usize].pool_bytes += length;
+        Ok(())
+    }
+
+    /// Gives memory to a payload that has started on the initial credit.
+    fn admit_uncredited(
+        &mut self,
+        context: &mut StreamContext,
+        channel: ChannelId,
+        kind: PayloadKind,
+        length: usize,
+    ) -> Result<(), LimitError> {
+        let Usage { uncredited, uncredited_payloads, .. } = self.usage();
+        let is_exempt = !can_preempt(context) && uncredited + uncredited_payloads + length <= INITIAL_CREDIT_BYTES;
+        if !is_exempt {
+            self.acquire_memory(context, kind, length, &mut None)?;
+        }
+        self.channels.update(channel, |receiver, _| receiver.initial_end = Some(length as u64));
+        let state = if is_exempt { PayloadState::Exempt } else { PayloadState::Admitted };
+        self.update_payload(channel, |payload| payload.state = state);
+        self.update_account(context);
+        Ok(())
+    }
+
+    /// Discards the payload on channel `first`, if any, and the later ones with memory, which would hold it behind that one.
+    /// Their sender starts each again once it has credit.
+    fn preempt_payloads(&mut self, context: &mut StreamContext, first: ChannelId) {
+        self.payloads.send_extra_credit(context, 0);
+        for channel in self.channels.list_ids() {
+            let is_selected = |payload: &&Payload| channel == first || (channel > first && payload.has_memory());
+            let Some(&Payload { link_channel, .. }) = self.find_payload(channel).filter(is_selected) else { continue };
+            context.link.close_channel(Recv(link_channel));
+            self.payloads.reopened.remove(&link_channel);
+            self.reset_payload(channel, PayloadState::Preempted);
+            context.send_frame(StreamFrame::Preempt(channel));
+            context.link.counters().payloads_preempted += 1;
+        }
+        self.update_account(context);
+    }
+
+    /// Leaves the payload without bytes and credit, in its queue.
+    fn reset_payload(&mut self, channel: ChannelId, state: PayloadState) {
+        self.channels.update(channel, |receiver, _| {
+            let Some(payload) = receiver.payload.take() else { return };
+            self.payloads.queues[payload.kind as usize].channels.insert(channel);
+            let payload = Some(Payload { bytes: Vec::new(), state, ..payload });
+            *receiver = Receiver { id: receiver.id, payload, ..Receiver::default() };
         });
     }
 
-    /// Returns why the channel ends, if it does. The payload's memory is allocated again if it was released.
-    pub(super) fn extend_payload(
-        &mut self,
-        context: &mut StreamContext,
-        id: ChannelId,
-        bytes: &[u8],
-    ) -> Option<StreamError> {
-        self.payloads.credit_expiry = context.link.now() + context.compute_credit_lifetime();
-        let end = self.channels.update(id, |receiver, _| {
-            let (payload, length) = (receiver.payload.as_mut()?, receiver.expected_length?);
-            if let (Some(_), released_bytes @ 1..) = (receiver.initial_end, length as usize - payload.capacity())
-                && let Err(error) = context.account.check_in_reserve(released_bytes)
-            {
-                return Some(StreamError::Broken(error.into()));
-            }
-            payload.reserve_exact(length as usize - payload.len());
-            payload.extend_from_slice(bytes);
-            receiver.initial_end.get_or_insert(length);
-            receiver.received = payload.len() as u64;
-            (receiver.received == length).then_some(StreamError::Stopped)
-        });
-        self.update_account(context);
-        end?
+    fn find_payload(&self, channel: ChannelId) -> Option<&Payload> {
+        self.channels.get(channel)?.payload.as_ref()
+    }
+
+    fn update_payload(&mut self, channel: ChannelId, change: impl FnOnce(&mut Payload)) {
+        self.channels.update(channel, |receiver, _| receiver.payload.as_mut().map(change));
     }
 }
 
-/// Whether the peer is suspect while the node is short of the memory that it holds and `byte_count` more.
-fn must_yield_memory(context: &StreamContext, byte_count: usize) -> bool {
-    context.link.is_suspect() && context.account.check_suspect_growth(byte_count).is_err()
+fn select_pool(kind: PayloadKind) -> Pool {
+    if kind == PayloadKind::Arguments { Pool::Arguments } else { Pool::Results }
+}
+
+fn can_preempt(context: &StreamContext) -> bool {
+    context.link.get_features().contains(Features::PREEMPTION)
 }

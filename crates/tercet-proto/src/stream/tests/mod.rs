@@ -6,10 +6,10 @@ mod waiting;
 
 use std::task::Poll::{Pending, Ready};
 
-use self::support::{Pair, TIMEOUT};
+use self::support::{Pair, TIMEOUT, fill_pool, serve_other_waiter};
 use super::*;
 use crate::config::MIB;
-use crate::memory::{Category, MemoryAccount};
+use crate::memory::{Category, MemoryAccount, Pool};
 use crate::packet::ChannelId;
 use crate::{Config, QueueTimeout};
 
@@ -238,12 +238,11 @@ fn let_only_the_first_of_a_series_of_payloads_wait_for_credit() {
 #[test]
 fn let_payloads_wait_beyond_their_timeout_while_other_waiters_get_memory() {
     let mut pair = Pair::new(&Config { max_buffered_bytes: 8 * MIB, ..Config::default() });
-    let mut other_account = MemoryAccount::new(&pair.receiver.quota);
-    other_account.set(Category::IncomingCalls, 7 * MIB);
+    let other_account = fill_pool(&pair.receiver, Pool::Arguments);
     (0..20).for_each(|_| pair.sender.send_payload(&mut pair.receiver, PayloadKind::Arguments, 1, MIB));
     for _ in 0..6 {
         pair.advance_time(TIMEOUT / 2);
-        other_account.record_served_wait();
+        serve_other_waiter(&pair.receiver, Pool::Arguments);
     }
     assert_eq!(pair.receiver.account.total(), 0);
     drop(other_account);
@@ -282,6 +281,7 @@ fn free_the_unfilled_payloads_of_a_suspect_peer_under_pressure_and_still_complet
     pair.sender.deliver_to(&mut pair.receiver);
     assert_eq!(pair.receiver.account.total(), MIB);
     pair.receiver.link.is_suspect = true;
+    pair.receiver.link.now = pair.receiver.link.now + 3 * SECOND;
     pair.receiver.apply(Streams::advance);
     assert_eq!(pair.receiver.account.total(), 0);
     pair.receiver.link.is_suspect = false;

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::config::KIB;
 use crate::io::SessionKey;
 use crate::link::LinkHandle;
-use crate::memory::{MemoryAccount, Quota};
+use crate::memory::{Category, MemoryAccount, Pool, Quota};
 use crate::packet::ChannelId;
 use crate::rpc::tests::links::network::{CLIENT, HOST, Network};
 use crate::stream::ChannelKind::{RecvPayload, RecvStream, SendPayload, SendStream};
@@ -55,7 +56,8 @@ pub struct End {
     pub quota: Quota,
     pub account: MemoryAccount,
     pub table: StreamTable,
-    pub streams: Streams<()>,
+    /// The owner of a channel tells whether it receives arguments.
+    pub streams: Streams<bool>,
     pub payload_lengths: Vec<usize>,
     /// The errors of closed channels, other than a normal end.
     pub errors: Vec<StreamError>,
@@ -71,10 +73,10 @@ impl End {
         Self { link, account, quota, table, streams, payload_lengths, errors, segment_budget: usize::MAX }
     }
 
-    pub fn apply<R>(&mut self, operation: impl FnOnce(&mut Streams<()>, &mut StreamContext) -> R) -> R {
+    pub fn apply<R>(&mut self, operation: impl FnOnce(&mut Streams<bool>, &mut StreamContext) -> R) -> R {
         let Self { link, account, table, streams, .. } = self;
         let encode_frame = |frame: StreamFrame, output: &mut Vec<u8>| frame.encode(output);
-        link.apply(|link| operation(streams, &mut StreamContext { link, account, table, encode_frame }))
+        link.apply(|link| operation(streams, &mut StreamContext { link, partition: 0, account, table, encode_frame }))
     }
 
     pub fn poll_capacity(&mut self, id: StreamId) -> Poll<usize> {
@@ -96,8 +98,10 @@ impl End {
     /// `queue` is the receiver's [`StreamTerms::queue`].
     pub fn send_payload(&mut self, peer: &mut Self, kind: PayloadKind, queue: u64, length: usize) {
         let (payload, terms) = (Bytes::from_static(&ZEROS[..length]), StreamTerms { timeout: TIMEOUT, queue });
-        self.apply(|streams, context| streams.open(context, SendPayload(payload, kind), terms, ()));
-        peer.apply(|streams, context| streams.open(context, RecvPayload(length), terms, ()));
+        self.apply(|streams, context| streams.open(context, SendPayload(payload, kind), terms, false));
+        peer.apply(|streams, context| {
+            streams.open(context, RecvPayload(length), terms, kind == PayloadKind::Arguments)
+        });
     }
 
     /// Sends the bytes of streams and payloads, which are neither delivered nor acknowledged.
@@ -112,7 +116,12 @@ impl End {
         });
         while let Some(event) = self.streams.poll_event() {
             match event {
-                StreamEvent { payload: Some(payload), .. } => self.payload_lengths.push(payload.len()),
+                StreamEvent { payload: Some(payload), owner: is_arguments, .. } => {
+                    if is_arguments {
+                        self.account.subtract(Category::IncomingCalls, payload.len());
+                    }
+                    self.payload_lengths.push(payload.len());
+                }
                 StreamEvent { error: StreamError::Stopped, .. } => {}
                 StreamEvent { error, .. } => self.errors.push(error),
             }
@@ -147,6 +156,20 @@ impl End {
     }
 }
 
+/// Returns an account that leaves `pool` room for 400 KiB on a node of 8 MiB.
+pub fn fill_pool(end: &End, pool: Pool) -> MemoryAccount {
+    let mut account = MemoryAccount::new(&end.quota);
+    account.acquire(end.link.now, (pool, (7168 - 400) * KIB), (0, end.link.key), &mut None).unwrap();
+    account
+}
+
+/// Lets another session pass the waiters of a pool that [`fill_pool`] has filled.
+pub fn serve_other_waiter(end: &End, pool: Pool) {
+    let mut account = MemoryAccount::new(&end.quota);
+    account.acquire(end.link.now, (pool, 260 * KIB), (0, end.link.key), &mut None).unwrap();
+    account.update_partial_bytes(pool, 260 * KIB, 0);
+}
+
 pub struct Pair {
     pub sender: End,
     pub receiver: End,
@@ -165,11 +188,11 @@ impl Pair {
     pub fn open_sized_stream(&mut self, timeout: Duration, expected_length: Option<u64>) -> (StreamId, StreamId) {
         let id = self.sender.table.create(expected_length);
         self.sender
-            .apply(|streams, context| streams.open(context, SendStream(id), StreamTerms { timeout, queue: 0 }, ()));
+            .apply(|streams, context| streams.open(context, SendStream(id), StreamTerms { timeout, queue: 0 }, false));
         (
             id,
             self.receiver
-                .apply(|streams, context| streams.open(context, RecvStream, StreamTerms { timeout, queue: 1 }, ())),
+                .apply(|streams, context| streams.open(context, RecvStream, StreamTerms { timeout, queue: 1 }, false)),
         )
     }
 

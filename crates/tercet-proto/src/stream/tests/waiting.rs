@@ -4,9 +4,9 @@ use std::task::Poll::{Pending, Ready};
 
 use super::SECOND;
 use super::scheduling::create_congested_pair;
-use super::support::{Pair, TIMEOUT};
+use super::support::{Pair, TIMEOUT, fill_pool, serve_other_waiter};
 use crate::config::{KIB, MIB};
-use crate::memory::{Category, MemoryAccount, Quota};
+use crate::memory::{Category, MemoryAccount, Pool, Quota};
 use crate::packet::ChannelId;
 use crate::stream::{PayloadKind, StreamFrame};
 use crate::transfer::Direction::{Incoming, Outgoing};
@@ -173,7 +173,7 @@ fn receive_one_result_at_a_time_while_outgoing_results_fill_the_node() {
     assert_eq!(pairs.each_ref().map(|pair| pair.receiver.account.total()), [MIB, 0, 0]);
     // A peer that stops answering does not hold up the others.
     pairs[0].receiver.link.is_suspect = true;
-    pairs[0].advance_time(SECOND);
+    pairs[0].advance_time(2 * SECOND);
     for pair in &mut pairs[1..] {
         pair.sender.segment_budget = usize::MAX;
         pair.advance_time(SECOND);
@@ -185,18 +185,16 @@ fn receive_one_result_at_a_time_while_outgoing_results_fill_the_node() {
 fn keep_a_result_beyond_its_timeout_only_while_other_waiters_get_memory() {
     for is_served in [true, false] {
         let mut pair = Pair::new(&Config { max_buffered_bytes: 8 * MIB, ..Config::default() });
-        let mut other_account = MemoryAccount::new(&pair.receiver.quota);
-        other_account.set(Category::SendStreams, 8 * MIB);
-        let overdraft = other_account.admit_result(MIB).unwrap();
+        let other_account = fill_pool(&pair.receiver, Pool::Results);
         pair.send_result(MIB);
         for _ in 0..6 {
             pair.advance_time(TIMEOUT / 2);
             if is_served {
-                other_account.record_served_wait();
+                serve_other_waiter(&pair.receiver, Pool::Results);
             }
         }
         assert_eq!((pair.receiver.account.total(), pair.receiver.payload_lengths.len()), (0, 0));
-        drop(overdraft);
+        drop(other_account);
         pair.advance_time(SECOND);
         match is_served {
             true => assert_eq!(pair.receiver.payload_lengths, [MIB]),
@@ -266,13 +264,15 @@ fn receive_arguments_while_later_results_keep_the_node_full() {
     for length in [256 * KIB, MIB] {
         let config = Config { max_buffered_bytes: 4 * MIB, ..Config::default() };
         let mut pairs = fill_node_with_results(&config, &Quota::new(&config));
+        let count_holders = |pairs: &[Pair]| pairs.iter().filter(|pair| pair.receiver.account.total() > 0).count();
+        assert_eq!(count_holders(&pairs), 14);
         let Pair { sender, receiver } = &mut pairs[0];
         sender.link.is_peer_congested = true;
         sender.send_payload(receiver, PayloadKind::Arguments, 1, length);
         replace_results(&mut pairs);
         assert!(pairs[0].receiver.payload_lengths == [length], "results have overtaken the arguments");
         replace_results(&mut pairs);
-        assert!(pairs.iter().filter(|pair| pair.receiver.account.total() > 0).count() >= 15, "the room was not freed");
+        assert_eq!(count_holders(&pairs), 14, "the room was not freed");
     }
 }
 
@@ -309,9 +309,8 @@ fn receive_arguments_while_arguments_to_the_same_peer_wait() {
 }
 
 #[test]
-#[should_panic(expected = "arguments are waiting")]
 fn receive_arguments_that_do_not_fit_beside_those_to_the_same_peer() {
-    exchange_arguments(400 * KIB);
+    [400 * KIB, 800 * KIB].into_iter().for_each(exchange_arguments);
 }
 
 #[test]
