@@ -1,6 +1,6 @@
 //! Runs a workload on real processes and sockets. The caller must be in a network namespace of its own.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -24,7 +24,7 @@ pub fn supervise_processes(
 ) -> io::Result<Recording> {
     configure_network(plan)?;
     let origin = read_clock();
-    let mut children: Vec<Option<ChildGuard>> = plan.nodes.iter().map(|_| None).collect();
+    let mut children: Vec<Vec<ChildGuard>> = plan.nodes.iter().map(|_| Vec::new()).collect();
     for (time, node, action) in plan.list_actions() {
         std::thread::sleep((origin + time).saturating_sub(read_clock()));
         let send_signal =
@@ -32,13 +32,14 @@ pub fn supervise_processes(
         match action {
             Action::Start { incarnation } => {
                 let mut command = create_command(NodeName { identity: node as u32, incarnation }, origin);
-                children[node] = Some(ChildGuard(command.spawn()?));
+                children[node].push(ChildGuard(command.spawn()?));
             }
             Action::Kill => {
-                if let Some(status) = children[node].take().and_then(|mut child| child.0.try_wait().transpose()) {
+                if let Some(status) = children[node].drain(..).find_map(|mut child| child.0.try_wait().transpose()) {
                     return Err(io::Error::other(format!("the process of n{node} ended early: {}", status?)));
                 }
             }
+            Action::DiscardUnsyncedWrites => {}
             Action::Pause(_) => send_signal(Signal::STOP)?,
             Action::Resume => send_signal(Signal::CONT)?,
             Action::Isolate(duration) => {
@@ -58,13 +59,14 @@ pub fn run_process(plan: Plan, output_directory: &Path, name: NodeName, origin: 
     let recorder = Recorder::create(output_directory, name).map_err(io::Error::other)?;
     let observations =
         File::options().append(true).create_new(true).open(to_observation_path(output_directory, name))?;
-    let environment = Arc::new(RealEnvironment { origin, recorder, observations });
+    let environment =
+        Arc::new(RealEnvironment { origin, recorder, observations, output_directory: output_directory.into() });
     let mut builder = match settings.partition_count {
         1 => tokio::runtime::Builder::new_current_thread(),
         _ => tokio::runtime::Builder::new_multi_thread(),
     };
     let lifetime = plan.drain_end() + Duration::from_secs(10);
-    let node = run_node(Arc::new(plan), name, Node::builder(), environment);
+    let node = run_node(Arc::new(plan), name, Node::builder, environment);
     let runtime = builder.worker_threads(settings.partition_count).enable_all().build()?;
     runtime.block_on(async { Ok(tokio::time::timeout(lifetime, node).await?) })
 }
@@ -73,6 +75,7 @@ struct RealEnvironment {
     origin: Duration,
     recorder: Recorder,
     observations: File,
+    output_directory: PathBuf,
 }
 
 impl Environment for RealEnvironment {
@@ -98,6 +101,22 @@ impl Environment for RealEnvironment {
     fn record_observation(&self, observation: Observation) {
         let line = serde_json::to_string(&observation).expect("an observation has a JSON form") + "\n";
         (&self.observations).write_all(line.as_bytes()).expect("the output directory is writable");
+    }
+
+    fn prepare_directory(&self, name: &str, source: Option<&str>) -> PathBuf {
+        let path = self.output_directory.join(name);
+        if let Some(Ok(entries)) = source.map(|source| fs::read_dir(self.output_directory.join(source)))
+            && fs::create_dir(&path).is_ok()
+        {
+            for entry in entries.flatten() {
+                fs::copy(entry.path(), path.join(entry.file_name())).expect("the output directory is writable");
+            }
+        }
+        path
+    }
+
+    fn may_hold_lock(&self) -> bool {
+        true
     }
 }
 

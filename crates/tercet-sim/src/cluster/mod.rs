@@ -3,6 +3,7 @@
 mod congestion;
 #[cfg(test)]
 mod cpu_overload;
+mod disk;
 #[cfg(test)]
 mod invariants;
 mod mailbox;
@@ -43,7 +44,7 @@ pub fn simulate_plan(plan: &Arc<Plan>) -> Recording {
 
 async fn run_actions(plan: &Arc<Plan>) -> Recording {
     let (network, origin) = (Arc::new(Mutex::new(Network::new(plan))), Instant::now());
-    let mut processes: Vec<Option<Arc<Process>>> = vec![None; plan.nodes.len()];
+    let mut processes: Vec<Vec<Arc<Process>>> = vec![Vec::new(); plan.nodes.len()];
     let mut recording = Recording::default();
     for (time, node, action) in plan.list_actions() {
         sleep_until(origin + time).await;
@@ -51,15 +52,18 @@ async fn run_actions(plan: &Arc<Plan>) -> Recording {
             Action::Start { incarnation } => {
                 let name = NodeName { identity: node as u32, incarnation };
                 let process = Arc::new(Process::new(name, plan.nodes[node], network.clone(), origin));
-                let builder = Node::builder().platform(process.clone());
-                process.spawn_task(Box::pin(run_node(plan.clone(), name, builder, process.clone())));
-                processes[node] = Some(process);
+                let platform = process.clone();
+                let create_builder = move || Node::builder().platform(platform.clone());
+                process.spawn_task(Box::pin(run_node(plan.clone(), name, create_builder, process.clone())));
+                processes[node].push(process);
             }
             Action::Kill => {
-                let (history, observations) = processes[node].take().expect("a plan kills only running nodes").kill();
-                recording.histories.push(history);
-                recording.observations.extend(observations);
+                for (history, observations) in processes[node].drain(..).map(|process| process.kill()) {
+                    recording.histories.push(history);
+                    recording.observations.extend(observations);
+                }
             }
+            Action::DiscardUnsyncedWrites => network.lock().get_disk(node).lock().lose_power(),
             Action::Pause(duration) => processes[node].iter().for_each(|process| process.pause(duration)),
             Action::Isolate(duration) => network.lock().isolate_machine(node, duration),
             Action::Resume => {}

@@ -9,11 +9,12 @@ use parking_lot::Mutex;
 use tercet_proto::DatagramError;
 use tokio::time::Instant;
 
+use super::disk::Disk;
 use super::mailbox::Mailbox;
 use super::queue::Queue;
 use super::tcp::TcpSocket;
 use crate::random::Random;
-use crate::workload::{Bottleneck, Firewall, LinkSettings, Observation, Plan, find_node, to_address};
+use crate::workload::{Bottleneck, Firewall, LinkSettings, Observation, Plan, RestartPlan, find_node, to_address};
 
 /// About the capacity of a receive buffer of 4 MiB.
 const MAX_QUEUED_DATAGRAMS: usize = 2048;
@@ -42,6 +43,9 @@ struct Machine {
     unreachable_until: Instant,
     max_window_segments: usize,
     port: Weak<Mutex<Port>>,
+    disk: Arc<Mutex<Disk>>,
+    /// The senders and contents of the datagrams that the machine's next process receives again.
+    replays: Vec<(usize, Vec<u8>)>,
 }
 
 pub struct Network {
@@ -49,6 +53,7 @@ pub struct Network {
     /// From each rack and toward it.
     pub uplinks: Vec<[Queue; 2]>,
     pub random: Random,
+    pub restarts: RestartPlan,
 }
 
 impl Network {
@@ -62,11 +67,14 @@ impl Network {
             unreachable_until: Instant::now(),
             max_window_segments: usize::MAX,
             port: Weak::new(),
+            disk: Arc::new(Mutex::new(Disk::new(plan.restarts.disk, plan.seed ^ gateway as u64))),
+            replays: Vec::new(),
         };
         Self {
             machines: plan.nodes.iter().enumerate().map(|(index, node)| create_machine(index, node.link)).collect(),
             uplinks: Vec::new(),
             random: Random::new(!plan.seed),
+            restarts: plan.restarts.clone(),
         }
     }
 
@@ -75,9 +83,17 @@ impl Network {
         let mut port = Port::default();
         port.datagrams.resize_with(socket_count, Mailbox::default);
         port.errors.resize_with(socket_count, Mailbox::default);
+        for (sender, bytes) in &self.machines[node].replays {
+            let arrival_time = Instant::now() + self.random.draw_delay(Duration::from_secs(2));
+            port.datagrams[sender % socket_count].insert(arrival_time, (to_address(*sender), bytes.clone()));
+        }
         let port = Arc::new(Mutex::new(port));
         self.machines[node].port = Arc::downgrade(&port);
         port
+    }
+
+    pub fn get_disk(&self, node: usize) -> Arc<Mutex<Disk>> {
+        self.machines[node].disk.clone()
     }
 
     pub fn find_port(&self, node: usize) -> Option<Arc<Mutex<Port>>> {
@@ -180,6 +196,9 @@ impl Network {
             }
         }
         let arrival_time = self.transmit_packet(nodes, DATAGRAM_HEADER_BYTES + bytes.len())? + extra_delay;
+        if self.restarts.replay_probability > 0.0 && self.random.draw_bool(self.restarts.replay_probability) {
+            self.machines[nodes[1]].replays.push((sender, bytes.to_vec()));
+        }
         let Some(port) = self.find_port(nodes[1]) else { return Some((error_time, DatagramError::PortClosed)) };
         let queues = &mut port.lock().datagrams;
         let index = sender % queues.len();

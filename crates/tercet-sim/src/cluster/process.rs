@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -11,12 +12,13 @@ use std::{fmt, io};
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tercet::Config;
-use tercet::platform::{BoxFuture, Platform, Sockets, StreamSocket};
+use tercet::platform::{BoxFuture, Platform, Sockets, StateDirectory, StreamSocket};
 use tercet_check::{Event, History, NodeName};
 use tercet_proto::Entropy;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use super::disk::open_directory;
 use super::network::Network;
 use super::tcp::{TcpListener, TcpSocket};
 use super::udp::UdpSocket;
@@ -55,6 +57,7 @@ impl Process {
     /// Drops every task, and returns what the process recorded before that.
     pub fn kill(&self) -> (History, Vec<Observation>) {
         self.killed.cancel();
+        self.network.lock().get_disk(self.node).lock().release_locks(self.history.lock().node);
         (self.history.lock().clone(), std::mem::take(&mut self.observations.lock()))
     }
 }
@@ -89,6 +92,14 @@ impl Platform for Process {
 
     fn descriptor_limit(&self) -> usize {
         self.settings.descriptor_limit
+    }
+
+    fn read_wall_clock(&self) -> Duration {
+        self.network.lock().restarts.read_wall_clock(self.elapsed())
+    }
+
+    fn open_state_directory(&self, path: &Path) -> io::Result<Box<dyn StateDirectory>> {
+        open_directory(&self.network.lock().get_disk(self.node), path, self.history.lock().node)
     }
 
     fn wrap_task(&self, mut task: BoxFuture<()>) -> BoxFuture<()> {
@@ -135,5 +146,16 @@ impl Environment for Process {
 
     fn record_observation(&self, observation: Observation) {
         self.observations.lock().push(observation);
+    }
+
+    fn prepare_directory(&self, name: &str, source: Option<&str>) -> PathBuf {
+        if let Some(source) = source {
+            self.network.lock().get_disk(self.node).lock().copy_directory(source.as_ref(), name.as_ref());
+        }
+        name.into()
+    }
+
+    fn may_hold_lock(&self) -> bool {
+        self.network.lock().get_disk(self.node).lock().is_locked_by(self.history.lock().node)
     }
 }

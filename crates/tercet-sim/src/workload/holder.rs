@@ -1,18 +1,20 @@
 //! A reference that records its calls and gifts.
 
+use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tercet::{CallError, Certificate, Grant, ReferenceState, Remote, Revoker, Uri};
+use tercet::{Call, CallError, Certificate, Grant, ReferenceState, Remote, Revoker, Uri};
 use tercet_check::{CallId, Event, GiftId, NodeName, ReferenceId};
 
 use super::plan::{to_address, to_key};
 use super::review::{Dependencies, MAX_SUSPICION_DELAY, Operation, OperationKind};
-use super::service::{Header, Reply, ServiceRef, Work, select_content};
+use super::service::{Header, ObjectKind, Reply, ServiceRef, Work, select_content};
 use super::{Application, Observation, PUBLISHED_NAME};
 use crate::content::{MAX_INLINE_BYTES, compute_digest, convert_outcome};
 
@@ -52,6 +54,9 @@ pub struct Holder {
     dependencies: Mutex<Dependencies>,
     /// Locked while a call is recorded and made.
     call_count: Mutex<u32>,
+    has_result: AtomicBool,
+    /// The program will never read the outcome of some call.
+    has_unread_call: AtomicBool,
 }
 
 impl Holder {
@@ -78,18 +83,8 @@ impl Holder {
         work: Work,
         timeout: Option<Duration>,
     ) -> impl Future<Output = Option<Reply>> + Send + use<> {
-        let (reply_length, is_upload) = (work.reply_length(), matches!(work, Work::Upload { .. }));
-        let is_bulk = is_upload || request_length.max(reply_length) > MAX_INLINE_BYTES;
-        let operation = self.start_operation(if is_bulk { OperationKind::Transfer } else { OperationKind::Call });
-        let mut call_count = self.call_count.lock();
-        let payload = select_content(CallId { reference: self.id, position: !*call_count }, request_length);
-        let call = self.record_send(&mut call_count, EXECUTE_METHOD, compute_digest(&payload), timeout, is_bulk);
-        let deadline = operation.period.start + timeout.unwrap_or(self.application.node.config().call_timeout);
-        let header = Header { call, caller: self.application.node.id(), deadline };
-        let mut pending = self.service.execute(header, payload, work);
-        if let Some(timeout) = timeout {
-            pending = pending.timeout(timeout);
-        }
+        let reply_length = work.reply_length();
+        let (call, operation, mut pending) = self.send_call(request_length, work, timeout);
         let (application, holder) = (self.application.clone(), Arc::downgrade(self));
         async move {
             let result = match tokio::time::timeout(MAX_SUSPICION_DELAY, &mut pending).await {
@@ -111,18 +106,41 @@ impl Holder {
                 .as_ref()
                 .map(|reply| compute_digest(reply.as_ref().map_or(&expected_payload, |reply| &reply.payload)));
             record_end(&application, call, digest);
+            holder.upgrade().inspect(|holder| _ = holder.has_result.fetch_or(digest.is_ok(), Ordering::Relaxed));
             finish_operation(&application, operation, result.map_err(|error| format!("{error:?}")).flatten())
         }
     }
 
-    /// Asks the host for a new object, and returns its pipelined reference.
-    pub fn create_object(&self) -> Arc<Self> {
+    pub fn detach_call(&self, request_length: usize, work: Work) {
+        let (call, _, pending) = self.send_call(request_length, work, None);
+        self.has_unread_call.store(true, Ordering::Relaxed);
+        match pending.detach() {
+            Ok(()) => self.application.environment.record_event(Event::Detach { call }),
+            Err(error) => record_end(&self.application, call, Err(&error)),
+        }
+    }
+
+    /// Makes a call now, and returns a future that drops it unread after `delay`.
+    pub fn abandon_call(&self, request_length: usize, work: Work, delay: Duration) -> impl Future<Output = ()> + use<> {
+        let ((call, _, pending), application) = (self.send_call(request_length, work, None), self.application.clone());
+        self.has_unread_call.store(true, Ordering::Relaxed);
+        async move {
+            tokio::time::sleep(delay).await;
+            drop(pending);
+            application.environment.record_event(Event::Abandon { call });
+        }
+    }
+
+    /// Asks the host for an object, and returns its pipelined reference.
+    pub fn create_object(&self, kind: ObjectKind, is_revocable: bool) -> Arc<Self> {
         let (application, operation) = (self.application.clone(), self.start_operation(OperationKind::Call));
         let gift = GiftId(application.allocate_id());
         let mut call_count = self.call_count.lock();
         let call = self.record_send(&mut call_count, CREATE_METHOD, 0, None, false);
-        let pending = self.service.create(call, gift, to_name(application.index));
-        let holder = Self::new(&application, pending.pipeline(), self.host, operation.dependencies.clone());
+        let pending = self.service.create(call, gift, to_name(application.index), kind, is_revocable);
+        let dependencies =
+            Dependencies { is_persistent: kind != ObjectKind::Transient, ..operation.dependencies.clone() };
+        let holder = Self::new(&application, pending.pipeline(), self.host, dependencies);
         application.environment.record_event(Event::Pipeline { gift, reference: holder.id, call });
         self.application.spawn_task(async move {
             let result = pending.await;
@@ -165,6 +183,16 @@ impl Holder {
         matches!(self.service.state(), ReferenceState::Broken(_))
     }
 
+    pub fn get_state(&self) -> ReferenceState {
+        self.service.state()
+    }
+
+    /// Returns whether the reference has a token that no lost call can invalidate, if its host issues tokens.
+    pub fn is_restorable(&self) -> bool {
+        let is_open = self.has_result.load(Ordering::Relaxed);
+        self.dependencies.lock().is_persistent && is_open && !self.has_unread_call.load(Ordering::Relaxed)
+    }
+
     pub fn start_operation(&self, kind: OperationKind) -> Operation {
         let (start, mut dependencies) = (self.application.environment.elapsed(), self.dependencies.lock().clone());
         dependencies.since = dependencies.since.min(start);
@@ -173,7 +201,29 @@ impl Holder {
 
     fn new(application: &Arc<Application>, service: ServiceRef, host: usize, dependencies: Dependencies) -> Arc<Self> {
         let (id, dependencies) = (ReferenceId(application.allocate_id()), Mutex::new(dependencies));
-        Arc::new(Self { application: application.clone(), service, id, host, dependencies, call_count: Mutex::new(0) })
+        let (application, (call_count, has_result, has_unread_call)) = (application.clone(), Default::default());
+        Arc::new(Self { application, service, id, host, dependencies, call_count, has_result, has_unread_call })
+    }
+
+    fn send_call(
+        &self,
+        request_length: usize,
+        work: Work,
+        timeout: Option<Duration>,
+    ) -> (CallId, Operation, Call<Result<Reply, String>>) {
+        let (reply_length, is_upload) = (work.reply_length(), matches!(work, Work::Upload { .. }));
+        let is_bulk = is_upload || request_length.max(reply_length) > MAX_INLINE_BYTES;
+        let operation = self.start_operation(if is_bulk { OperationKind::Transfer } else { OperationKind::Call });
+        let mut call_count = self.call_count.lock();
+        let payload = select_content(CallId { reference: self.id, position: !*call_count }, request_length);
+        let call = self.record_send(&mut call_count, EXECUTE_METHOD, compute_digest(&payload), timeout, is_bulk);
+        let deadline = operation.period.start + timeout.unwrap_or(self.application.node.config().call_timeout);
+        let header = Header { call, caller: self.application.node.id(), deadline };
+        let mut pending = self.service.execute(header, payload, work);
+        if let Some(timeout) = timeout {
+            pending = pending.timeout(timeout);
+        }
+        (call, operation, pending)
     }
 
     async fn observe_handoff(self: Arc<Self>, gift: GiftId, certificate: Option<Certificate>) {
@@ -206,6 +256,12 @@ impl Holder {
     }
 }
 
+impl fmt::Display for Holder {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.id.fmt(formatter)
+    }
+}
+
 impl Drop for Holder {
     fn drop(&mut self) {
         self.application.environment.record_event(Event::Release { reference: self.id });
@@ -217,12 +273,14 @@ impl Drop for Holder {
 pub struct Roots(Mutex<FxHashMap<usize, Arc<Holder>>>);
 
 impl Roots {
+    pub fn find_holder(&self, host: usize) -> Option<Arc<Holder>> {
+        let cached = self.0.lock().get(&host).cloned();
+        cached.filter(|holder| !holder.is_broken())
+    }
+
     /// Returns a working reference, and connects if there is none.
     pub async fn connect(&self, application: &Arc<Application>, host: usize) -> Option<Arc<Holder>> {
-        let cached = self.0.lock().get(&host).cloned();
-        if let Some(holder) = cached
-            && !holder.is_broken()
-        {
+        if let Some(holder) = self.find_holder(host) {
             return Some(holder);
         }
         let start = application.environment.elapsed();
@@ -231,6 +289,7 @@ impl Roots {
             since: start,
             is_restricted: false,
             lacks_method: false,
+            is_persistent: true,
         };
         let operation = Operation {
             kind: OperationKind::Connect,

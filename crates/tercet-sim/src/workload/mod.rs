@@ -5,26 +5,33 @@ mod holder;
 mod monitor;
 mod plan;
 mod program;
+mod restarts;
 mod review;
 mod service;
 mod stampede;
 
-use std::sync::Arc;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tercet::platform::BoxFuture;
 use tercet::{Node, NodeBuilder};
 use tercet_check::{Event, NodeName};
+use tokio::sync::SetOnce;
 
 pub use self::plan::{
     Action, Bottleneck, Firewall, LinkSettings, NodePlan, Plan, Scale, Scenario, find_node, to_address,
 };
+pub use self::restarts::{DiskSettings, RestartPlan};
 pub use self::review::{Observation, Recording};
 use crate::random::Random;
 
 const PUBLISHED_NAME: &str = "root";
+/// Decimal, so that an ID in a report shows its node and its process.
+const IDS_PER_PROCESS: u64 = 100_000_000;
+const IDS_PER_NODE: u64 = 10_000 * IDS_PER_PROCESS;
 
 /// What differs between a simulated process and a real one.
 pub trait Environment: Send + Sync {
@@ -34,15 +41,22 @@ pub trait Environment: Send + Sync {
     fn occupy_cpu(&self, duration: Duration);
     fn record_event(&self, event: Event);
     fn record_observation(&self, observation: Observation);
+    /// Returns the path of the state directory `name`. A new one is empty, or a copy of `source`.
+    fn prepare_directory(&self, name: &str, source: Option<&str>) -> PathBuf;
+    /// Returns false if the process is known not to hold the lock of a state directory.
+    fn may_hold_lock(&self) -> bool;
 }
 
 /// What the tasks of one process share.
 struct Application {
     plan: Arc<Plan>,
+    name: NodeName,
     index: usize,
     node: Node,
     environment: Arc<dyn Environment>,
     roots: holder::Roots,
+    pool: restarts::Pool,
+    has_state_directory: bool,
     random: Mutex<Random>,
     next_id: AtomicU64,
 }
@@ -64,6 +78,10 @@ impl Application {
         self.environment.record_observation(Observation::Violation(format!("n{}: {message}", self.index)));
     }
 
+    fn count_event(&self, name: &str) {
+        self.environment.record_observation(Observation::Counter(name.to_owned(), 1));
+    }
+
     async fn sleep_until(&self, time: Duration) {
         if let Some(duration) = time.checked_sub(self.environment.elapsed()) {
             tokio::time::sleep(duration).await;
@@ -72,24 +90,73 @@ impl Application {
 }
 
 /// Runs one process of `plan` until the end of the run.
-pub async fn run_node(plan: Arc<Plan>, name: NodeName, builder: NodeBuilder, environment: Arc<dyn Environment>) {
+pub async fn run_node(
+    plan: Arc<Plan>,
+    name: NodeName,
+    create_builder: impl Fn() -> NodeBuilder,
+    environment: Arc<dyn Environment>,
+) {
+    let (shutdown_time, started) = (plan.find_shutdown_time(name), Arc::new(SetOnce::new()));
+    let delay = shutdown_time.map_or(Duration::MAX, |time| time.saturating_sub(environment.elapsed()));
+    let mut node = None;
+    let serve = async {
+        let application = start_application(plan, name, create_builder, environment, &started).await;
+        node = Some(application.node.clone());
+        run_application(application).await
+    };
+    _ = tokio::time::timeout(delay, serve).await;
+    if let Some(node) = node {
+        node.shutdown().await;
+    }
+    std::future::pending().await
+}
+
+async fn start_application(
+    plan: Arc<Plan>,
+    name: NodeName,
+    create_builder: impl Fn() -> NodeBuilder,
+    environment: Arc<dyn Environment>,
+    started: &Arc<SetOnce<Weak<Application>>>,
+) -> Arc<Application> {
     let index = name.identity as usize;
-    let node = builder.key(plan::to_key(index)).listen(to_address(index)).start().await;
-    // Decimal, so that an ID in a report shows its node.
-    let first_id = (u64::from(name.identity) * 10_000 + u64::from(name.incarnation)) * 100_000_000;
+    let first_id = u64::from(name.identity) * IDS_PER_NODE + u64::from(name.incarnation) * IDS_PER_PROCESS;
+    let mut random = Random::new(plan.seed ^ first_id.rotate_left(20));
+    let create_builder = || create_builder().key(plan::to_key(index)).listen(to_address(index));
+    let (node, has_state_directory) = match plan.scenario {
+        Scenario::Restarts => {
+            restarts::start_node(&plan, name, create_builder, &*environment, started, &mut random).await
+        }
+        _ => (create_builder().start().await.expect("the node's address is free"), false),
+    };
+    let (roots, pool, random, next_id) = (Default::default(), Default::default(), random.into(), first_id.into());
     let application = Arc::new(Application {
-        index,
-        node: node.expect("the node's address is free"),
-        environment,
-        roots: holder::Roots::default(),
-        random: Mutex::new(Random::new(plan.seed ^ first_id.rotate_left(20))),
-        next_id: first_id.into(),
         plan,
+        name,
+        index,
+        node,
+        environment,
+        roots,
+        pool,
+        has_state_directory,
+        random,
+        next_id,
     });
-    let (root, _) = service::create_object(&application);
+    _ = started.set(Arc::downgrade(&application));
+    application
+}
+
+async fn run_application(application: Arc<Application>) {
+    let application = scopeguard::guard(application, |application| {
+        application.roots.clear();
+        application.pool.take_holders();
+    });
+    let root = loop {
+        if let Some((root, _)) = service::create_object(&application, service::ObjectKind::Root).await {
+            break root;
+        }
+    };
     application.node.publish(PUBLISHED_NAME, &root).expect("the object is local");
     application.spawn_task(program::generate_load(application.clone()));
-    let application = scopeguard::guard(application, |application| application.roots.clear());
     monitor::monitor_node(&application).await;
     application.environment.record_event(Event::Exit);
     std::future::pending().await

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tercet::{Config, NodeKey};
 
+use super::restarts::RestartPlan;
 use crate::random::Random;
 
 const FIRST_IP: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
@@ -26,6 +27,8 @@ pub enum Scenario {
     Overload,
     /// Every worker downloads, uploads or does both at once, through one shard's link, beside a light client.
     Stampede,
+    /// The hosts of persistent objects restart every few seconds, while references are passed on and revoked.
+    Restarts,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -100,6 +103,14 @@ pub enum FaultKind {
     Kill,
     /// The machine is silent until the restart.
     PowerLoss,
+    /// The process shuts down, which it may not have finished when its successor starts.
+    Shutdown,
+}
+
+impl FaultKind {
+    pub fn restarts_process(self) -> bool {
+        matches!(self, Self::Kill | Self::PowerLoss | Self::Shutdown)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -111,8 +122,7 @@ pub struct Fault {
 
 impl Fault {
     pub fn ends_sessions(&self) -> bool {
-        matches!(self.kind, FaultKind::Kill | FaultKind::PowerLoss)
-            || self.period.end - self.period.start > Config::default().lease_duration
+        self.kind.restarts_process() || self.period.end - self.period.start > Config::default().lease_duration
     }
 }
 
@@ -122,7 +132,9 @@ pub enum Action {
     Start {
         incarnation: u32,
     },
+    /// Kills every process of the node.
     Kill,
+    DiscardUnsyncedWrites,
     Pause(Duration),
     /// The end of a pause.
     Resume,
@@ -152,6 +164,7 @@ pub struct Plan {
     /// The offered load of the heavy clients, as a multiple of the host's capacity.
     pub(crate) overload_factor: u32,
     pub(crate) rate_factor: u32,
+    pub(crate) restarts: RestartPlan,
 }
 
 impl Plan {
@@ -168,6 +181,7 @@ impl Plan {
             Scenario::Faults => {
                 vec![(Role::Shard, 2 + worker_count / 16), (Role::Scheduler, 3), (Role::Worker, worker_count)]
             }
+            Scenario::Restarts => vec![(Role::Shard, random.choose_item([1, 2])), (Role::Worker, worker_count)],
             Scenario::Overload => vec![(Role::Shard, 1), (Role::LightClient, 1), (Role::HeavyClient, worker_count)],
             Scenario::Stampede => {
                 vec![(Role::Shard, 1), (Role::LightClient, 1), (Role::Scheduler, 1), (Role::Worker, worker_count)]
@@ -176,11 +190,13 @@ impl Plan {
         let roles = roles.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
         let nodes = roles.map(|role| NodePlan::generate(random, scenario, role)).collect();
         let (load_end, overload_factor) = (LOAD_START + duration, random.choose_item([2, 5, 10]));
-        let mut plan = Self { seed, scenario, nodes, faults: Vec::new(), load_end, overload_factor, rate_factor };
+        let (faults, restarts) = Default::default();
+        let mut plan = Self { seed, scenario, nodes, faults, load_end, overload_factor, rate_factor, restarts };
         match scenario {
             Scenario::Isolation => plan.add_simultaneous_faults(random),
             Scenario::Faults => plan.add_independent_faults(random),
             Scenario::Overload => {}
+            Scenario::Restarts => plan.add_restarts(random),
             Scenario::Stampede => plan.add_stampede(random, None),
         }
         plan
@@ -188,7 +204,12 @@ impl Plan {
 
     /// Returns the time at which every node must hold nothing, and exits.
     pub(crate) fn drain_end(&self) -> Duration {
-        self.faults.iter().map(|fault| fault.period.end).fold(self.load_end, Duration::max) + DRAIN_DURATION
+        self.fault_end() + DRAIN_DURATION
+    }
+
+    /// Returns the end of the load and of the last fault.
+    pub(crate) fn fault_end(&self) -> Duration {
+        self.faults.iter().map(|fault| fault.period.end).fold(self.load_end, Duration::max)
     }
 
     pub(crate) fn list_nodes(&self, roles: &[Role]) -> Vec<usize> {
@@ -206,12 +227,17 @@ impl Plan {
             if matches!(kind, FaultKind::Isolation | FaultKind::PowerLoss) {
                 actions.push((period.start, node, Action::Isolate(duration)));
             }
-            let [first, last] = match kind {
+            let (first_actions, last_action) = match kind {
                 FaultKind::Isolation => continue,
-                FaultKind::Pause => [Action::Pause(duration), Action::Resume],
-                FaultKind::Kill | FaultKind::PowerLoss => [Action::Kill, Action::Start { incarnation }],
+                FaultKind::Pause => (vec![Action::Pause(duration)], Action::Resume),
+                FaultKind::Kill => (vec![Action::Kill], Action::Start { incarnation }),
+                FaultKind::PowerLoss => {
+                    (vec![Action::Kill, Action::DiscardUnsyncedWrites], Action::Start { incarnation })
+                }
+                FaultKind::Shutdown => (Vec::new(), Action::Start { incarnation }),
             };
-            actions.extend([(period.start, node, first), (period.end, node, last)]);
+            actions.extend(first_actions.into_iter().map(|action| (period.start, node, action)));
+            actions.push((period.end, node, last_action));
         }
         actions.sort_by_key(|&(time, ..)| time);
         actions
@@ -256,7 +282,7 @@ impl NodePlan {
         if scenario == Scenario::Stampede {
             link.max_datagram_bytes = 1472;
         }
-        if scenario == Scenario::Faults {
+        if matches!(scenario, Scenario::Faults | Scenario::Restarts) {
             link.latency *= random.choose_item([1, 1, 2, 10]);
             link.loss = random.choose_item([0.0, 0.0, 0.0, 0.01, 0.03]);
             if role == Role::Worker && random.draw_bool(0.1) {

@@ -11,8 +11,8 @@ use tokio::time::sleep;
 use super::holder::{Gift, GiftKind, Holder, finish_operation};
 use super::plan::{LOAD_START, Role, Scenario};
 use super::review::OperationKind;
-use super::service::{COMPUTE_DURATION, Work, verify_stream};
-use super::{Application, stampede};
+use super::service::{COMPUTE_DURATION, ObjectKind, Work, verify_stream};
+use super::{Application, restarts, stampede};
 use crate::content::{KIB, slice_content};
 
 /// The mean time between two jobs of a worker.
@@ -27,6 +27,8 @@ pub async fn generate_load(application: Arc<Application>) {
     let (plan, role) = (&application.plan, application.plan.nodes[application.index].role);
     let count_nodes = |roles| plan.list_nodes(roles).len() as u32;
     let interval = match role {
+        Role::Worker if plan.scenario == Scenario::Restarts => return restarts::run_holder(application).await,
+        Role::Shard if plan.restarts.has_evictions => return restarts::evict_peers(application).await,
         Role::Scheduler if plan.scenario == Scenario::Stampede => return stampede::assign_jobs(application).await,
         Role::Scheduler => {
             JOB_INTERVAL * count_nodes(&[Role::Scheduler]) / count_nodes(&WORKER_ROLES) / plan.rate_factor
@@ -67,7 +69,7 @@ async fn assign_job(application: Arc<Application>) -> Option<()> {
     shards.retain(|shard| !shard.is_broken());
     let prepare_gift = |shard: Arc<Holder>| {
         let is_fresh = application.random().draw_bool(0.3);
-        create_gift(&if is_fresh { shard.create_object() } else { shard }, recipient)
+        create_gift(&if is_fresh { shard.create_object(ObjectKind::Transient, false) } else { shard }, recipient)
     };
     worker.start_call(100, Work::Assign(shards.into_iter().map(prepare_gift).collect()), None).await.map(drop)
 }
@@ -108,6 +110,10 @@ pub fn start_job(application: &Arc<Application>, gift: Gift) {
     let holder = Holder::receive(application, gift);
     match application.plan.nodes[application.index].role {
         _ if application.plan.scenario == Scenario::Stampede => application.spawn_task(stampede::run_job(holder)),
+        _ if application.plan.scenario == Scenario::Restarts => {
+            application.spawn_task(start_random_call(&holder, Duration::ZERO));
+            application.pool.add_holder(holder);
+        }
         Role::SlowWorker => application.spawn_task(transfer_stream(holder, 1024 * KIB, SLOW_STREAM_SECONDS)),
         Role::GreedyWorker => {
             for _ in 0..40 {
@@ -127,7 +133,7 @@ async fn run_job(holder: Arc<Holder>) -> Option<()> {
         application.spawn_task(pass_gift(holder.clone()));
     }
     if application.random().draw_bool(0.1) {
-        application.spawn_task(start_random_call(&holder.create_object(), Duration::ZERO));
+        application.spawn_task(start_random_call(&holder.create_object(ObjectKind::Transient, false), Duration::ZERO));
     }
     first_call.await?;
     let (call_count, delay, length) = {
@@ -169,7 +175,7 @@ fn start_random_call(
 }
 
 /// Uploads or downloads `length` bytes, almost none of them during `slow_seconds`.
-async fn transfer_stream(holder: Arc<Holder>, length: usize, slow_seconds: usize) -> Option<()> {
+pub async fn transfer_stream(holder: Arc<Holder>, length: usize, slow_seconds: usize) -> Option<()> {
     let is_download = holder.application.random().draw_bool(0.5);
     match is_download {
         true => download_stream(holder, length, slow_seconds).await,
@@ -203,7 +209,7 @@ pub async fn upload_stream(holder: Arc<Holder>, length: usize, slow_seconds: usi
     holder.start_call(16, Work::Upload { stream, length }, None).await.map(drop)
 }
 
-fn choose_node(application: &Application, roles: &[Role]) -> usize {
+pub fn choose_node(application: &Application, roles: &[Role]) -> usize {
     let nodes = application.plan.list_nodes(roles);
     nodes[application.random().draw_integer(0..=nodes.len() - 1)]
 }

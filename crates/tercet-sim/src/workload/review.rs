@@ -10,6 +10,7 @@ use tercet_check::{Event, History, Options, ReferenceId, Verdict};
 
 use super::plan::{FaultKind, LOAD_START, Plan, Role, Scenario};
 use super::program::CLIENT_TIMEOUT;
+use super::restarts::{Eviction, check_evictions};
 use super::service::COMPUTE_DURATION;
 use super::stampede::check_stampede;
 use crate::Coverage;
@@ -28,6 +29,7 @@ const MAX_LISTED_FAILURES: usize = 8;
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Observation {
     Operation(Operation),
+    Eviction(Eviction),
     Violation(String),
     Counter(String, u64),
 }
@@ -61,6 +63,8 @@ pub struct Dependencies {
     pub is_restricted: bool,
     /// A grant in the chain lacks `create`, so an onward gift can follow a refused call.
     pub lacks_method: bool,
+    /// The object is persistent if its host has a state directory.
+    pub is_persistent: bool,
 }
 
 impl fmt::Display for Operation {
@@ -120,10 +124,11 @@ impl Recording {
     pub fn check(&self, plan: &Plan) -> (Coverage, Result<(), String>) {
         let mut review = Review { plan, coverage: Coverage::new(), failures: Vec::new() };
         review.check_histories(&self.histories);
-        let mut operations = Vec::new();
+        let (mut operations, mut evictions) = (Vec::new(), Vec::new());
         for observation in &self.observations {
             match observation {
                 Observation::Operation(operation) => operations.push(operation),
+                Observation::Eviction(eviction) => evictions.push(eviction),
                 Observation::Violation(message) => review.failures.push(message.clone()),
                 Observation::Counter(name, count) => review.add_count(name.clone(), *count),
             }
@@ -135,6 +140,12 @@ impl Recording {
             Scenario::Stampede => {
                 review.failures.extend(check_stampede(plan, &operations, &mut review.coverage));
                 review.check_light_client(&operations, Duration::ZERO);
+            }
+            Scenario::Restarts => {
+                review.add_count("evictions".to_owned(), evictions.len() as u64);
+                review.failures.extend(check_evictions(&evictions, &self.histories));
+                // Its programs break references on purpose, and check the others themselves.
+                operations.clear();
             }
             Scenario::Isolation | Scenario::Faults => {}
         }
@@ -157,6 +168,7 @@ impl Recording {
             .enumerate()
             .map(|(node, settings)| (Duration::ZERO, format!("n{node} {settings:?}")))
             .collect();
+        lines.extend((plan.scenario == Scenario::Restarts).then(|| (Duration::ZERO, format!("{:?}", plan.restarts))));
         lines.extend(plan.faults.iter().map(|fault| (fault.period.start, format!("n{} {fault:?}", fault.node))));
         for History { node, records, .. } in &self.histories {
             lines.extend(

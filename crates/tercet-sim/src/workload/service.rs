@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tercet::{ByteStream, Context, NodeId};
+use tercet::{ByteStream, Context, NodeId, Remote};
 use tercet_check::{CallId, Event, GiftId, NodeName, ObjectId, ReferenceId};
 
 use super::holder::Gift;
 use super::plan::Role;
-use super::{Application, program};
+use super::{Application, IDS_PER_NODE, program, restarts};
 use crate::content::{compute_digest, slice_content};
 
 /// The CPU time of a [`Work::Compute`] call.
@@ -21,8 +21,27 @@ const CLOCK_RESOLUTION: Duration = Duration::from_micros(10);
 pub trait Service {
     async fn identify(&self) -> ObjectId;
     async fn execute(&self, context: Context, header: Header, payload: Bytes, work: Work) -> Result<Reply, String>;
-    /// Returns a new object as the gift `gift`.
-    async fn create(&self, call: CallId, gift: GiftId, recipient: NodeName) -> ServiceRef;
+    /// Returns an object as the gift `gift`. With `is_revocable`, the host revokes it later.
+    async fn create(
+        &self,
+        call: CallId,
+        gift: GiftId,
+        recipient: NodeName,
+        kind: ObjectKind,
+        is_revocable: bool,
+    ) -> ServiceRef;
+}
+
+/// Without a state directory, every object is transient.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum ObjectKind {
+    Transient,
+    /// A new persistent object.
+    Persistent,
+    /// The published one.
+    Root,
+    /// The same one for all callers, which is unloaded whenever none holds it.
+    Shared,
 }
 
 /// The ID of a call, and what its `Context` must report.
@@ -59,12 +78,36 @@ pub struct Reply {
 struct Object {
     application: Arc<Application>,
     id: ObjectId,
+    is_persistent: bool,
 }
 
-pub fn create_object(application: &Arc<Application>) -> (ServiceRef, ObjectId) {
-    let id = ObjectId(application.allocate_id());
-    application.environment.record_event(Event::Create { object: id });
-    (ServiceRef::new(&application.node, Object { application: application.clone(), id }), id)
+/// Returns `None` if the loader fails.
+pub async fn create_object(application: &Arc<Application>, kind: ObjectKind) -> Option<(ServiceRef, ObjectId)> {
+    let end_id = (application.index as u64 + 1) * IDS_PER_NODE;
+    let id = ObjectId(match kind {
+        _ if kind == ObjectKind::Transient || !application.has_state_directory => {
+            let id = ObjectId(application.allocate_id());
+            application.environment.record_event(Event::Create { object: id });
+            let object = Object { application: application.clone(), id, is_persistent: false };
+            return Some((ServiceRef::new(&application.node, object), id));
+        }
+        ObjectKind::Root => end_id - 1,
+        ObjectKind::Shared => end_id - 2,
+        _ => application.allocate_id(),
+    });
+    let service = match kind {
+        ObjectKind::Persistent => {
+            application.node.host_persistent(restarts::to_object_key(id), create_instance(application, id))
+        }
+        _ => application.node.load_persistent(restarts::to_object_key(id)).await,
+    };
+    Some((service.ok()?, id))
+}
+
+/// Creates an instance of the persistent object `id`.
+pub fn create_instance(application: &Arc<Application>, id: ObjectId) -> ServiceRef {
+    application.environment.record_event(Event::Load { object: id });
+    ServiceRef::new(&application.node, Object { application: application.clone(), id, is_persistent: true })
 }
 
 impl Service for Object {
@@ -105,18 +148,37 @@ impl Service for Object {
             }
             Work::Assign(gifts) => gifts.into_iter().for_each(|gift| program::start_job(&self.application, gift)),
         }
+        if self.is_persistent && !environment.may_hold_lock() {
+            self.application
+                .record_violation(format!("UnlockedHandler: {call} ran without the state directory's lock"));
+        }
         Ok(reply)
     }
 
-    async fn create(&self, call: CallId, gift: GiftId, recipient: NodeName) -> ServiceRef {
+    async fn create(
+        &self,
+        call: CallId,
+        gift: GiftId,
+        recipient: NodeName,
+        kind: ObjectKind,
+        is_revocable: bool,
+    ) -> ServiceRef {
         let record_event = |event| self.application.environment.record_event(event);
         record_event(Event::Run { call, object: self.id, digest: 0, reply_digest: Some(0) });
-        let ((service, object), reference) =
-            (create_object(&self.application), ReferenceId(self.application.allocate_id()));
+        let (service, object) = match create_object(&self.application, kind).await {
+            Some(created) => created,
+            None => create_object(&self.application, ObjectKind::Transient).await.expect("it needs no loader"),
+        };
+        let reference = ReferenceId(self.application.allocate_id());
         record_event(Event::Acquire { reference, object });
         record_event(Event::Give { gift, reference, recipient });
         record_event(Event::Release { reference });
-        service
+        if !is_revocable {
+            return service;
+        }
+        let (revocable, revoker) = service.revocable();
+        self.application.spawn_task(restarts::revoke_gift(self.application.clone(), gift, revoker));
+        revocable
     }
 }
 
