@@ -1,4 +1,4 @@
-//! Counts the instructions of a call, a handoff and a first contact under Valgrind, with all nodes on one thread.
+//! Counts the instructions of a call, a handoff, a first contact and short streams under Valgrind, with all nodes on one thread.
 //!
 //! `cargo bench -p tercet --bench instructions` fails if a count differs from `instructions.txt` by more than
 //! `TOLERANCE`. With `-- --update` it rewrites that file.
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use tercet::{Config, Node};
+use tercet::{ByteStream, Config, Node};
 
 const FIGURES_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/benches/instructions.txt");
 const TOLERANCE: f64 = 0.04;
@@ -16,13 +16,18 @@ const TOLERANCE: f64 = 0.04;
 const RUN_COUNT: usize = 3;
 const WARMUP_COUNT: usize = 20;
 /// Each kind of operation, and how many of them a run measures.
-const OPERATIONS: [(&str, usize); 3] = [("call", 2000), ("handoff", 1000), ("first-contact", 100)];
+const OPERATIONS: [(&str, usize); 5] =
+    [("call", 2000), ("handoff", 1000), ("first-contact", 100), ("stream-16k", 200), ("stream-100k", 100)];
+/// The datagram size of a path with an MTU of 1,500 bytes.
+const ETHERNET_DATAGRAM_BYTES: usize = 1452;
+static CONTENT: [u8; 100_000] = [7; _];
 
 #[tercet::interface]
 trait Service {
     async fn echo(&self, bytes: Bytes) -> Bytes;
     /// Calls `shard`, and returns whether its answer was right.
     async fn assign(&self, shard: ServiceRef) -> bool;
+    async fn download(&self, length: usize) -> ByteStream;
 }
 
 struct Server;
@@ -35,6 +40,18 @@ impl Service for Server {
     async fn assign(&self, shard: ServiceRef) -> bool {
         check_echo(&shard).await
     }
+
+    async fn download(&self, length: usize) -> ByteStream {
+        Bytes::from_static(&CONTENT[..length]).into()
+    }
+}
+
+async fn check_download(shard: &ServiceRef, length: usize) -> Result<bool> {
+    let (mut stream, mut byte_count) = (shard.download(length).await?, 0);
+    while let Some(chunk) = stream.chunk().await? {
+        byte_count += chunk.len();
+    }
+    Ok(byte_count == length)
 }
 
 async fn check_echo(shard: &ServiceRef) -> bool {
@@ -45,6 +62,7 @@ async fn check_echo(shard: &ServiceRef) -> bool {
 /// Without spare keys and polling, a count contains no work for later operations and does not depend on timing.
 async fn start_node() -> Result<Node> {
     let config = Config { spare_key_count: 0, max_spin_duration: Duration::ZERO, ..Config::default() };
+    let config = Config { max_datagram_bytes: ETHERNET_DATAGRAM_BYTES, ..config };
     Ok(Node::builder().listen("127.0.0.1:0".parse()?).config(config).start().await?)
 }
 
@@ -73,7 +91,12 @@ async fn run_operations(kind: &str, count: usize) -> Result<()> {
         if index == WARMUP_COUNT {
             mark_measurement_boundary();
         }
-        let is_right = if kind == "call" { check_echo(&shard).await } else { worker.assign(shard.clone()).await? };
+        let is_right = match kind {
+            "call" => check_echo(&shard).await,
+            "stream-16k" => check_download(&shard, 16_000).await?,
+            "stream-100k" => check_download(&shard, 100_000).await?,
+            _ => worker.assign(shard.clone()).await?,
+        };
         ensure!(is_right, "operation {index} failed");
     }
     mark_measurement_boundary();
