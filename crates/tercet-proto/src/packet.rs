@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use bytes::Bytes;
 
 use crate::crypto::{TAG_BYTES, Tag};
+use crate::wire::Wire;
 use crate::wire::{define_wire_enum, wire_struct};
 use crate::{ConnectionId, SessionError, SessionId, Time};
 
@@ -79,6 +80,31 @@ impl Source {
 
     pub fn path(self) -> PathKind {
         if self.connection.is_some() { PathKind::Connection } else { PathKind::Datagram }
+    }
+}
+
+/// Datagrams of one source that lie next to one another, and are not handled yet.
+#[derive(Default)]
+pub(crate) struct DatagramBatch<'a> {
+    contents: &'a mut [u8],
+    segment_size: usize,
+}
+
+impl<'a> DatagramBatch<'a> {
+    pub fn new(contents: &'a mut [u8], segment_size: usize) -> Self {
+        Self { contents, segment_size: segment_size.max(1) }
+    }
+
+    pub fn pop(&mut self) -> Option<&'a mut [u8]> {
+        self.contents.split_off_mut(..self.segment_size.min(self.contents.len())).filter(|packet| !packet.is_empty())
+    }
+
+    /// Removes the next datagram if it is a sealed packet of `session`.
+    pub fn pop_sealed(&mut self, session: SessionId) -> Option<(SealedHeader, &'a mut [u8])> {
+        match Header::decode(&mut &self.contents[..self.segment_size.min(self.contents.len())]) {
+            Ok(Header::Sealed(header)) if header.session == session => Some((header, self.pop()?)),
+            _ => None,
+        }
     }
 }
 

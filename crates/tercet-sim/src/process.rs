@@ -208,8 +208,23 @@ impl Process {
         while let Some(mut datagram) = world.network.interfaces[self.node].datagrams.pop_front() {
             let (length, source) = (datagram.bytes.len(), datagram.source);
             world.timeline.write_trace(self.node, format_args!("  udp: {length} bytes from {source}"));
-            match select_partition(&datagram.bytes, self.partitions.len()) {
-                Some(index) => self.partitions[index].endpoint().handle_datagram(source, &mut datagram.bytes),
+            let partition_count = self.partitions.len();
+            match select_partition(&datagram.bytes, partition_count) {
+                Some(index) => {
+                    // The kernel coalesces datagrams of one source and size, and a last one that is shorter.
+                    while datagram.bytes.len().is_multiple_of(length)
+                        && let Some(next) = world.network.interfaces[self.node].datagrams.pop_front_if(|next| {
+                            (next.source, select_partition(&next.bytes, partition_count)) == (source, Some(index))
+                                && (1..=length).contains(&next.bytes.len())
+                        })
+                    {
+                        world.timeline.write_trace(self.node, format_args!("  udp: {} more bytes", next.bytes.len()));
+                        datagram.bytes.extend(next.bytes);
+                    }
+                    let now = self.clock.to_local_time(world.timeline.now);
+                    let endpoint = self.partitions[index].endpoint();
+                    endpoint.handle_datagrams_at(source, None, now, &mut datagram.bytes, length);
+                }
                 None => {
                     self.endpoints().for_each(|endpoint| endpoint.handle_datagram(source, &mut datagram.bytes.clone()))
                 }

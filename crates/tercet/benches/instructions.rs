@@ -17,7 +17,7 @@ const RUN_COUNT: usize = 3;
 const WARMUP_COUNT: usize = 20;
 /// Each kind of operation, and how many of them a run measures.
 const OPERATIONS: [(&str, usize); 5] =
-    [("call", 2000), ("handoff", 1000), ("first-contact", 100), ("stream-16k", 200), ("stream-100k", 100)];
+    [("call", 2000), ("handoff", 1000), ("first-contact", 100), ("stream-16k", 100), ("stream-100k", 100)];
 /// The datagram size of a path with an MTU of 1,500 bytes.
 const ETHERNET_DATAGRAM_BYTES: usize = 1452;
 static CONTENT: [u8; 100_000] = [7; _];
@@ -93,7 +93,11 @@ async fn run_operations(kind: &str, count: usize) -> Result<()> {
         }
         let is_right = match kind {
             "call" => check_echo(&shard).await,
-            "stream-16k" => check_download(&shard, 16_000).await?,
+            "stream-16k" => {
+                // At a higher rate they would move to a connection, as the longer streams do.
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                check_download(&shard, 16_000).await?
+            }
             "stream-100k" => check_download(&shard, 100_000).await?,
             _ => worker.assign(shard.clone()).await?,
         };

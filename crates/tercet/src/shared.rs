@@ -20,6 +20,7 @@ use crate::driver::{ConnectionState, Executor, Gates, Handlers, Mailbox, ObjectT
 use crate::log_writer::write_on_thread;
 use crate::node::WeakNode;
 use crate::partition_lock::PartitionLock;
+use crate::stream::ChunkReleaser;
 use crate::telemetry::{Telemetry, TimingObservers};
 use crate::waiters::CallTable;
 use crate::{Address, Config, NodeId};
@@ -38,6 +39,7 @@ pub(crate) struct Shared {
     /// Has a receiver for each object that a dispatcher is dropping.
     pub running_destructors: watch::Sender<()>,
     pub gates: Arc<Gates>,
+    pub chunk_releaser: ChunkReleaser,
     /// Notified when the connection pool has room again.
     pub accept_ready: Notify,
     /// Cancelled when the node has closed its sockets.
@@ -100,6 +102,7 @@ impl Shared {
                 blocked_driver_count: AtomicUsize::default(),
                 running_destructors: watch::Sender::new(()),
                 gates: gates.clone(),
+                chunk_releaser: ChunkReleaser::default(),
                 accept_ready: Notify::new(),
                 stopped: stopped.clone(),
             })

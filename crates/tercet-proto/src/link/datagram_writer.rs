@@ -143,9 +143,13 @@ impl Link {
     fn write_batch(&mut self, transport: &mut Transport, buffer: &mut Vec<u8>, max_segments: usize) -> Option<usize> {
         let (batch_start, size) = (buffer.len(), self.datagram.mtu.datagram_bytes());
         let unsent_stream_bytes = self.sender.stream_backlog().unsent;
-        for _ in 0..max_segments {
+        let batch_end = batch_start + (max_segments * size).min(MAX_BATCH_BYTES);
+        loop {
+            if buffer.len() > batch_start {
+                self.write_stream_run(transport, buffer, batch_end);
+            }
             let (start, capacity) = (buffer.len(), self.datagram.allowance().unwrap_or(size).min(size));
-            if start - batch_start + size > MAX_BATCH_BYTES || !self.has_datagram(transport.now, capacity) {
+            if start + size > batch_end || !self.has_datagram(transport.now, capacity) {
                 break;
             }
             self.write_datagram(transport, buffer, start + capacity);
@@ -158,6 +162,45 @@ impl Link {
             transport.emit(LinkEvent::BacklogReduced);
         }
         (buffer.len() > batch_start).then_some(size)
+    }
+
+    /// Appends the datagrams that `write_datagram` would fill with nothing but the next bytes of one stream, with one
+    /// decision for all of them. It leaves out the last one of the stream or the window, and must follow another datagram.
+    fn write_stream_run(&mut self, transport: &mut Transport, buffer: &mut Vec<u8>, batch_end: usize) {
+        let (size, bytes_in_flight) = (self.datagram.mtu.datagram_bytes(), self.sender.backlog().in_datagrams);
+        let max_count = (batch_end - buffer.len()).min(self.recovery.window.saturating_sub(bytes_in_flight)) / size;
+        let has_only_stream_data = self.datagram.is_proven()
+            && self.response().is_empty()
+            && !(self.datagram.is_ping_due || self.receiver.has_pending_acks() || self.sender.messages.has_data())
+            && self.has_datagram_data();
+        if max_count < 2 || !has_only_stream_data {
+            return;
+        }
+        let mut prefix = Vec::with_capacity(MAX_CONTROL_PACKET_BYTES);
+        self.clock.create_timestamp(transport.now).encode(&mut prefix);
+        self.write_repeated_frames(transport, &mut prefix);
+        let Link { sender, cipher, datagram, liveness, .. } = self;
+        let byte_count = sender.take_from_only_stream(|id, channel| {
+            for _ in 0..max_count {
+                if channel.count_contiguous_bytes() < size {
+                    break;
+                }
+                let frames_end = buffer.len() + size - TAG_BYTES;
+                let packet = cipher.begin_packet(transport.now, liveness.lease_duration(), PathKind::Datagram, buffer);
+                buffer.extend_from_slice(&prefix);
+                let segment =
+                    channel.take(id, PathKind::Datagram, frames_end - 1 - buffer.len()).expect("it has bytes");
+                Frame::Data(segment).encode(buffer);
+                buffer.extend_from_slice(channel.read(segment.offset, segment.length));
+                buffer.resize(frames_end, 0);
+                cipher.seal_packet(packet, buffer);
+                datagram.record_departure(size);
+            }
+        });
+        if !self.is_paced(transport) {
+            self.tokens.consume(byte_count);
+        }
+        self.recovery.record_datagram(bytes_in_flight, bytes_in_flight + byte_count);
     }
 
     fn write_datagram(&mut self, transport: &mut Transport, buffer: &mut Vec<u8>, end: usize) {
@@ -232,10 +275,15 @@ impl Link {
         Some(size)
     }
 
-    /// Writes the frames that every datagram repeats while they apply.
     fn begin_datagram(&mut self, transport: &mut Transport, buffer: &mut Vec<u8>) -> UnsealedPacket {
         buffer.extend_from_slice(self.response());
         let packet = self.begin_packet(transport.now, PathKind::Datagram, buffer);
+        self.write_repeated_frames(transport, buffer);
+        packet
+    }
+
+    /// Writes the frames that every datagram repeats while they apply.
+    fn write_repeated_frames(&mut self, transport: &mut Transport, buffer: &mut Vec<u8>) {
         let (signal, needs_answer) = self.connection.poll_signal(transport, self.min_round_trip());
         if let Some(signal) = signal {
             Frame::Connection(signal).encode(buffer);
@@ -252,6 +300,5 @@ impl Link {
         if self.may_give && !self.is_directly_reachable {
             Frame::KeepAlive.encode(buffer);
         }
-        packet
     }
 }

@@ -10,9 +10,9 @@ use super::handle::State;
 use super::poll_queue::Priority;
 use super::{Link, LinkEvent, LinkHandle, Sender, create_connection_limit_error};
 use crate::handshake::{self, Agreement, Credential, Initiator, Outcome, Side};
-use crate::packet::{Header, PathKind, SealedHeader, Segment, Source};
+use crate::packet::{DatagramBatch, Header, PathKind, SealedHeader, Segment, Source};
 use crate::wire::{Malformed, Wire};
-use crate::{Address, ConnectionId, HandshakeJob, NodeId, Paths, Record, SessionError, Time, Transmit};
+use crate::{Address, ConnectionId, HandshakeJob, NodeId, Paths, Record, SessionError, SessionId, Time, Transmit};
 
 /// The life cycle.
 impl LinkHandle<'_> {
@@ -212,6 +212,18 @@ impl LinkHandle<'_> {
         Ok(())
     }
 
+    /// Handles further datagrams of `batch` for as long as they only extend one segment of a stream. The session then
+    /// handles that segment once.
+    #[inline]
+    pub fn continue_segment(&mut self, source: Source, id: SessionId, batch: &mut DatagramBatch) {
+        while let (Some(LinkEvent::Segment(_)), 1) = (self.transport.events.back(), self.transport.events.len())
+            && let Some((header, packet)) = batch.pop_sealed(id)
+        {
+            let result = self.handle_sealed(source, header, packet);
+            self.transport.counters.packets_dropped += u64::from(result.is_err());
+        }
+    }
+
     pub fn receive_segment(&mut self, segment: Segment) {
         self.schedule().map(|(link, transport)| link.receive_segment(transport, segment));
     }
@@ -242,7 +254,7 @@ impl LinkHandle<'_> {
 
     /// Queues an authentic datagram with any packet `number` and `plaintext`, as no correct node does.
     #[cfg(feature = "fuzzing")]
-    pub fn inject_packet(&mut self, remote_id: crate::SessionId, number: u64, plaintext: &[u8]) {
+    pub fn inject_packet(&mut self, remote_id: SessionId, number: u64, plaintext: &[u8]) {
         let header = SealedHeader { session: remote_id, path: PathKind::Datagram, number };
         if let Some((link, _)) = self.get_mut() {
             let (packet, address) = (link.forge_packet(header, plaintext), link.datagram.peer_address);

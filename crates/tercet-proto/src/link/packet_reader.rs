@@ -1,6 +1,6 @@
 //! Applies an authentic packet to the components of its link.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use super::cipher::Freshness;
 use super::datagram_writer::DATA_OVERHEAD_BYTES;
@@ -54,8 +54,15 @@ impl Link {
                     let data = plaintext.split_off(..length).ok_or(Malformed)?;
                     // A small segment is copied, so that it does not keep a whole read buffer alive.
                     let shared = buffer.filter(|_| length >= MIN_SHARED_BYTES).map(|buffer| buffer.slice_ref(data));
+                    self.record_data(transport.now, header.path, is_fresh, channel, length);
+                    if shared.is_none()
+                        && header.path == PathKind::Datagram
+                        && extend_segment(transport, channel, offset, data)
+                    {
+                        continue;
+                    }
                     let bytes = shared.unwrap_or_else(|| Bytes::copy_from_slice(data));
-                    self.handle_data(transport, header.path, is_fresh, Segment { channel, offset, bytes });
+                    self.handle_segment(transport, Segment { channel, offset, bytes });
                 }
                 Frame::Ack(ack) => self.handle_ack(transport, header.path, &ack),
                 Frame::Close(reason) => transport.emit(LinkEvent::Closed(reason)),
@@ -123,14 +130,16 @@ impl Link {
         transport.round_trip.add_sample(sample);
     }
 
-    fn handle_data(&mut self, transport: &mut Transport, path: PathKind, is_fresh: bool, segment: Segment) {
-        let is_message = segment.channel == ChannelId::MESSAGES;
+    fn record_data(&mut self, now: Time, path: PathKind, is_fresh: bool, channel: ChannelId, length: usize) {
         if is_fresh {
-            self.recovery.limit_backoff(transport.now);
+            self.recovery.limit_backoff(now);
         }
-        let is_peer_timer_running = is_fresh && is_message && path == PathKind::Datagram;
-        self.acks.record_data(transport.now, path, segment.bytes.len(), is_peer_timer_running);
-        if is_message {
+        let is_peer_timer_running = is_fresh && channel == ChannelId::MESSAGES && path == PathKind::Datagram;
+        self.acks.record_data(now, path, length, is_peer_timer_running);
+    }
+
+    fn handle_segment(&mut self, transport: &mut Transport, segment: Segment) {
+        if segment.channel == ChannelId::MESSAGES {
             self.recent_message_count = self.recent_message_count.saturating_add(1);
             self.receive_segment(transport, segment);
         } else {
@@ -220,4 +229,17 @@ impl Link {
             Frame::Padding | Frame::Unknown | Frame::Data(_) | Frame::Ack(_) | Frame::Close(_) => {}
         }
     }
+}
+
+/// Appends `data` to the segment of the last event if it continues that, so that a batch of datagrams reaches its stream
+/// in one step. Returns whether it did.
+fn extend_segment(transport: &mut Transport, channel: ChannelId, offset: u64, data: &[u8]) -> bool {
+    let Some(LinkEvent::Segment(last)) = transport.events.back_mut() else { return false };
+    if last.channel != channel || offset.checked_sub(last.offset) != Some(last.bytes.len() as u64) {
+        return false;
+    }
+    let mut bytes = BytesMut::from(std::mem::take(&mut last.bytes));
+    bytes.extend_from_slice(data);
+    last.bytes = bytes.freeze();
+    true
 }

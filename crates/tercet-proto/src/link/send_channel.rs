@@ -11,6 +11,8 @@ use crate::packet::{ChannelId, PathKind, SegmentHeader};
 
 /// Fewer bytes are copied; more are kept by reference.
 pub(super) const MIN_SHARED_BYTES: usize = 16 * KIB;
+/// The same for bytes that the application has written. No read buffer is behind those.
+const MIN_CHUNK_BYTES: usize = 4 * KIB;
 const MIN_TAIL_CAPACITY: usize = 256;
 /// A longer tail becomes a chunk, which is freed as soon as its own bytes are acknowledged.
 const MAX_TAIL_BYTES: usize = 256 * KIB;
@@ -92,7 +94,7 @@ impl SendChannel {
     }
 
     pub(super) fn write(&mut self, bytes: Bytes) {
-        if bytes.len() < MIN_SHARED_BYTES {
+        if bytes.len() < MIN_CHUNK_BYTES {
             self.write_with(|tail| tail.extend_from_slice(&bytes));
             return;
         }
@@ -112,6 +114,11 @@ impl SendChannel {
             }
         };
         &bytes[..bytes.len().min(max_length)]
+    }
+
+    /// Returns how many of the next unsent bytes are in one buffer.
+    pub(super) fn count_contiguous_bytes(&self) -> usize {
+        self.read(self.sent, usize::MAX).len()
     }
 
     /// Like [`Self::read`], for bytes that are used without the channel.

@@ -243,6 +243,16 @@ impl Sender {
         segment?.inspect(|segment| streams.deficit.record_service(segment.length))
     }
 
+    /// Lets `take` send new bytes in datagrams, if only one stream has data and none needs a repair. Returns their number.
+    pub(super) fn take_from_only_stream(&mut self, take: impl FnOnce(ChannelId, &mut SendChannel)) -> usize {
+        let (Some(&(1.., channel)), 1) = (self.streams.schedule.first(), self.streams.schedule.len()) else { return 0 };
+        let streams = &mut *self.streams;
+        let previous_bytes = streams.backlog.unsent;
+        streams.update(channel, false, |stream| take(channel, &mut stream.channel));
+        streams.deficit.record_service(previous_bytes - streams.backlog.unsent);
+        previous_bytes - streams.backlog.unsent
+    }
+
     /// Returns the bytes of a segment that was just taken.
     pub(super) fn read(&self, segment: SegmentHeader) -> &[u8] {
         let channel = self.streams.channels.get(&segment.channel).map_or(&self.messages, |stream| &stream.channel);

@@ -45,9 +45,13 @@ pub(super) fn receive_batch<'a>(
         if !is_admitted {
             return;
         }
+        let is_own = |packet| select_partition(packet, partition_count) == Some(own_index);
+        if partition_count == 1 || contents.chunks(segment_size.max(1)).all(is_own) {
+            return state.endpoint.handle_datagrams_at(source, local_ip, arrival.time, contents, segment_size);
+        }
         for packet in contents.chunks_mut(segment_size.max(1)) {
-            let selected_index = if partition_count == 1 { Some(0) } else { select_partition(packet, partition_count) };
-            let indexes = selected_index.map_or(0..partition_count, |index| index..index + 1);
+            let indexes =
+                select_partition(packet, partition_count).map_or(0..partition_count, |index| index..index + 1);
             for index in indexes.clone().filter(|&index| index != own_index) {
                 shared.mailbox.inboxes[index].post(Message::Datagram(arrival, packet.into()));
             }

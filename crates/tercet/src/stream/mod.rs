@@ -42,6 +42,7 @@ use self::file_writer::FileWriter;
 pub use self::peer_semaphore::PeerSemaphore;
 use self::receiver::{Progress, Receiver};
 pub use self::relay::Upstream;
+pub(crate) use self::release::ChunkReleaser;
 pub use self::save::StagedFile;
 pub(crate) use self::sender::spawn_sender;
 pub(crate) use self::source::Source;

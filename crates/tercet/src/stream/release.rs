@@ -3,23 +3,24 @@
 //! The endpoint drops a chunk under the lock once it is acknowledged. A chunk from [`Bytes::from_owner`] would then run
 //! the application's code, which may block or use the node.
 
-use std::sync::Arc;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use tokio::sync::mpsc::{self, UnboundedSender};
 
-use crate::shared::Shared;
+use crate::driver::Executor;
 
 /// Copying a smaller chunk is cheaper than sending it to a task.
 const MIN_WRAPPED_BYTES: usize = 16 * 1024;
 
-/// Starts a task that drops one stream's chunks, once the first chunk needs it.
+/// Starts a task that drops one partition's chunks, once the first chunk needs it.
 #[derive(Default)]
-pub(super) struct ChunkReleaser(Option<UnboundedSender<Bytes>>);
+pub(crate) struct ChunkReleaser(OnceLock<UnboundedSender<Bytes>>);
 
 impl ChunkReleaser {
     /// Returns the same bytes in a form that can be dropped under the lock.
-    pub(super) fn wrap_chunk(&mut self, shared: &Arc<Shared>, chunk: Bytes) -> Bytes {
+    pub(super) fn wrap_chunk(&self, runtime: &Executor, chunk: Bytes) -> Bytes {
         // A chunk that has an owner is never reported as unique.
         if chunk.is_unique() {
             return chunk;
@@ -27,9 +28,13 @@ impl ChunkReleaser {
         if chunk.len() < MIN_WRAPPED_BYTES {
             return Bytes::copy_from_slice(&chunk);
         }
-        let sender = self.0.get_or_insert_with(|| {
-            let (sender, mut receiver) = mpsc::unbounded_channel();
-            shared.runtime.spawn(async move { while receiver.recv().await.is_some() {} });
+        let sender = self.0.get_or_init(|| {
+            let (sender, mut receiver) = mpsc::unbounded_channel::<Bytes>();
+            runtime.spawn(async move {
+                while let Some(chunk) = receiver.recv().await {
+                    _ = catch_unwind(AssertUnwindSafe(|| drop(chunk)));
+                }
+            });
             sender
         });
         Bytes::from_owner(WrappedChunk { chunk, sender: sender.clone() })

@@ -12,7 +12,6 @@ use tokio::sync::oneshot;
 use tokio::task::coop;
 
 use super::relay::Relay;
-use super::release::ChunkReleaser;
 use super::{ByteStream, Origin, Source};
 use crate::StreamError;
 use crate::driver::{Budget, QUANTUM_BYTES};
@@ -34,14 +33,7 @@ pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
         Source::Observed(observed) => (observed.0, Some(observed.1)),
         source => (source, None),
     };
-    let mut sender = Sender {
-        shared: shared.clone(),
-        id,
-        source,
-        unsent: Bytes::new(),
-        releaser: ChunkReleaser::default(),
-        relay: Relay::default(),
-    };
+    let mut sender = Sender { shared: shared.clone(), id, source, unsent: Bytes::new(), relay: Relay::default() };
     if let Some(observer) = observer {
         return drop(shared.runtime.spawn(sender.run_observed(observer)));
     }
@@ -64,7 +56,6 @@ struct Sender {
     id: StreamId,
     source: Source,
     unsent: Bytes,
-    releaser: ChunkReleaser,
     relay: Relay,
 }
 
@@ -99,7 +90,7 @@ impl Sender {
         context: &mut Context<'_>,
         budget: &mut Budget<'_>,
     ) -> Poll<Result<ControlFlow<()>, StreamError>> {
-        let Self { shared, id, source, unsent, releaser, relay } = self;
+        let Self { shared, id, source, unsent, relay } = self;
         let id = *id;
         relay.is_source_pending = false;
         loop {
@@ -127,7 +118,11 @@ impl Sender {
                 Ok(Some(chunk)) => {
                     budget.record_operation(chunk.len());
                     relay.has_new_chunk = true;
-                    *unsent = if has_foreign_chunks { releaser.wrap_chunk(shared, chunk) } else { chunk };
+                    *unsent = if has_foreign_chunks {
+                        shared.chunk_releaser.wrap_chunk(&shared.runtime, chunk)
+                    } else {
+                        chunk
+                    };
                 }
                 end => {
                     let result = end.map(drop).map_err(|error| error.to_string());

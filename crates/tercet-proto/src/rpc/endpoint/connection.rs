@@ -69,7 +69,9 @@ impl ConnectionHandle<'_> {
         let source = Source::connection(address, self.id);
         transport.counters.bytes_received += length as u64;
         let result = packet.and_then(|packet| match packet {
-            ReceivedPacket::Encoded(mut packet) => self.partition.handle_packet(source, &mut packet),
+            ReceivedPacket::Encoded(mut packet) => {
+                self.partition.handle_packet(source, &mut packet, &mut Default::default())
+            }
             ReceivedPacket::Plaintext(header, bytes) => self
                 .partition
                 .update_link_by_id(header.session, |link| link.handle_plaintext(source, header, &bytes, Some(&bytes)))

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::address::canonicalize;
 use crate::handshake::JobOutput;
-use crate::packet::Source;
+use crate::packet::{DatagramBatch, Source};
 use crate::rpc::session::imports;
 use crate::*;
 
@@ -23,18 +23,35 @@ impl Endpoint {
 
     /// Like [`Endpoint::handle_datagram`], for a datagram that was sent to `local_ip`, and reached this machine at `time`.
     pub fn handle_datagram_at(&mut self, source: SocketAddr, local_ip: Option<IpAddr>, time: Time, packet: &mut [u8]) {
+        self.handle_datagrams_at(source, local_ip, time, packet, packet.len());
+    }
+
+    /// Like [`Endpoint::handle_datagram_at`], for datagrams that the kernel has coalesced. All but the last one have
+    /// `segment_size` bytes.
+    pub fn handle_datagrams_at(
+        &mut self,
+        source: SocketAddr,
+        local_ip: Option<IpAddr>,
+        time: Time,
+        contents: &mut [u8],
+        segment_size: usize,
+    ) {
         // A queued wormhole can carry a call that was made after `time`.
         self.0.run_tasks();
         self.0.tables.arrival_time = time.min(self.0.tables.now);
-        self.0.transport.sampled_link = None;
-        self.0.transport.counters.bytes_received += packet.len() as u64;
+        self.0.transport.counters.bytes_received += contents.len() as u64;
         let source = Source { local_ip, ..Source::datagram(canonicalize(source)) };
-        if self.0.transport.config.paths == Paths::Auto && self.0.handle_packet(source, packet).is_ok() {
-            self.0.transport.handshakes.addresses.has_received_datagram = true;
-        } else {
-            self.0.transport.counters.packets_dropped += 1;
+        let mut batch = DatagramBatch::new(contents, segment_size);
+        while let Some(packet) = batch.pop() {
+            self.0.transport.sampled_link = None;
+            if self.0.transport.config.paths == Paths::Auto && self.0.handle_packet(source, packet, &mut batch).is_ok()
+            {
+                self.0.transport.handshakes.addresses.has_received_datagram = true;
+            } else {
+                self.0.transport.counters.packets_dropped += 1;
+            }
+            self.0.run_tasks();
         }
-        self.0.run_tasks();
         self.0.tables.arrival_time = self.0.tables.now;
     }
 

@@ -3,12 +3,18 @@
 use super::{Partition, Phase, routing};
 use crate::handshake::{self, ResponderEvent};
 use crate::link::LinkHandle;
-use crate::packet::{Header, SealedHeader, Source};
+use crate::packet::{DatagramBatch, Header, SealedHeader, Source};
 use crate::wire::{Malformed, Wire};
 use crate::{SessionError, SessionId};
 
 impl Partition {
-    pub fn handle_packet(&mut self, source: Source, mut packet: &mut [u8]) -> Result<(), Malformed> {
+    /// Also takes the datagrams from `batch` that continue a stream of `packet`.
+    pub fn handle_packet(
+        &mut self,
+        source: Source,
+        mut packet: &mut [u8],
+        batch: &mut DatagramBatch,
+    ) -> Result<(), Malformed> {
         if Header::is_handshake(packet) {
             let length = self.handle_handshake_packet(source, packet)?;
             packet = &mut packet[length..];
@@ -19,7 +25,10 @@ impl Partition {
         match Header::decode(&mut &*packet)? {
             // A session in its handshake is found too, since its reset token must stay secret.
             Header::Sealed(header) => self
-                .update_link_by_id(header.session, |link| link.handle_sealed(source, header, packet))
+                .update_link_by_id(header.session, |link| {
+                    link.handle_sealed(source, header, packet)
+                        .map(|()| link.continue_segment(source, header.session, batch))
+                })
                 .unwrap_or_else(|| self.complete_half_open(source, header, packet)),
             Header::Reset { token } => {
                 let key = *self.transport.keys_by_reset_token.get(&token).ok_or(Malformed)?;

@@ -1,6 +1,7 @@
 //! Tests of links and handshakes on an in-memory network.
 
 mod authentication;
+mod batches;
 mod fallback;
 mod liveness;
 mod mtu;
