@@ -74,6 +74,8 @@ pub async fn run_holder(application: Arc<Application>) {
             }
         });
     }
+    // A session that remained would have its renewed tokens in flight at the final check.
+    sleep(application.node.config().call_timeout).await;
     application.roots.clear();
 }
 
