@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::error::Error;
 use crate::fork::ProcessLocal;
+use crate::loading::LoadRequest;
 use crate::node::NativeNode;
 use crate::operation::Operation;
 use crate::pending_result::SharedData;
@@ -41,8 +42,9 @@ struct EventChannel {
 
 #[derive(IntoPyObject)]
 #[expect(clippy::large_enum_variant, reason = "the large variant is the usual one")]
-enum Event {
+pub enum Event {
     Request(Request),
+    Load(LoadRequest),
     /// The key of an object whose last reference was released.
     Released(u64),
     /// Objects for Python to drop. PyO3 would queue them under a lock, which a forked child could inherit.
@@ -90,6 +92,12 @@ impl RequestQueue {
     fn receive_builtin_calls(&self) -> Result<(), Error> {
         let EventChannel { node, sender, .. } = self.0.get()?;
         node.set_builtin_executor(BuiltinProxy(sender.clone()));
+        Ok(())
+    }
+
+    /// Makes this queue receive the calls of the object loader of `node`.
+    fn receive_loads(&self, node: &NativeNode) -> Result<(), Error> {
+        _ = node.load_queue.get()?.0.set(self.0.get()?.sender.clone());
         Ok(())
     }
 

@@ -11,6 +11,7 @@ mod exit;
 mod fork;
 mod hosting;
 mod interrupt;
+mod loading;
 mod logging;
 mod main_thread;
 mod messages;
@@ -48,6 +49,7 @@ mod _native {
         fork::{finish_fork_in_child, initialize_types},
         hosting::{Description, RequestQueue, set_builtin_interception},
         interrupt::{InterruptWatch, is_network_socket},
+        loading::LoadRequest,
         logging::open_log_socket,
         main_thread::call_in_main_thread,
         messages::{MessageReader, MessageWriter},

@@ -10,16 +10,17 @@ use parking_lot::RwLock;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use pyo3::types::PyTuple;
-use tercet::{Address, Config, ConfigError, Node, NodeId, StartError, Uri};
+use tercet::{Address, Config, ConfigError, Node, NodeBuilder, NodeId, ReferenceError, StartError, Uri};
 use tercet_blob::Blobs;
 use tercet_proto::redact_secrets;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::blob::{BlobConfig, BlobFetch, host_blob};
 use crate::error::{Error, to_value_error};
 use crate::exit::{call_python, collect_elements, extract_path, is_exiting};
 use crate::fork::ProcessLocal;
+use crate::loading::{LoadQueue, parse_object_key};
 use crate::operation::{NONE, Operation};
 use crate::received_value::ReceivedValue;
 use crate::reconnecting::Reconnecting;
@@ -37,6 +38,7 @@ pub struct NativeNode {
     addresses: Vec<String>,
     pub inner: ProcessLocal<Node>,
     blobs: ProcessLocal<Blobs>,
+    pub load_queue: ProcessLocal<LoadQueue>,
     pub result_memory: Arc<ResultMemory>,
     pub stopped: ProcessLocal<CancellationToken>,
     /// Its receivers are dropped once the hosted objects are.
@@ -48,7 +50,9 @@ pub struct NativeNode {
 #[pymethods]
 impl NativeNode {
     #[new]
+    #[expect(clippy::too_many_arguments, reason = "they are the keyword arguments of `tercet.Node`")]
     fn new(
+        py: Python<'_>,
         listen: Option<&str>,
         advertise: Vec<String>,
         key: Option<&NodeKey>,
@@ -56,6 +60,8 @@ impl NativeNode {
         name: Option<String>,
         allowed_peers: Option<&Bound<'_, PyAny>>,
         blob_config: Option<&BlobConfig>,
+        state_directory: Option<&Bound<'_, PyAny>>,
+        has_object_loader: bool,
     ) -> PyResult<Self> {
         let mut builder = Node::builder();
         if let Some(name) = name {
@@ -80,14 +86,24 @@ impl NativeNode {
         if let Some(config) = config {
             builder = builder.config(load_config(config)?);
         }
-        // Keeping the GIL excludes a fork between the creation of a socket and its registration.
-        let node = ensure_runtime()?.block_on(builder.start()).map_err(to_start_error)?;
+        let load_queue = LoadQueue::default();
+        if has_object_loader {
+            let load_queue = load_queue.clone();
+            builder = builder.object_loader(move |_, key| load_queue.clone().load_object(key));
+        }
+        let node = match state_directory {
+            Some(path) => wait_for_start(py, builder.state_directory(extract_path(path)?))?,
+            // Keeping the GIL excludes a fork between the creation of a socket and its registration.
+            None => ensure_runtime()?.block_on(builder.start()),
+        };
+        let node = node.map_err(to_start_error)?;
         Ok(Self {
             id: node.id().to_string(),
             addresses: node.addresses().iter().map(Address::to_string).collect(),
             result_memory: Arc::new(ResultMemory::new(node.config())),
             blobs: ProcessLocal::new(Blobs::new(&node, blob_config.map(|config| config.0.clone()).unwrap_or_default())),
             inner: ProcessLocal::new(node),
+            load_queue: ProcessLocal::new(load_queue),
             stopped: ProcessLocal::new(CancellationToken::new()),
             shutdown_guards: ProcessLocal::new(watch::Sender::new(())),
             allowed_peers,
@@ -105,6 +121,25 @@ impl NativeNode {
             self.allowed_peers.as_ref().ok_or(Error::Usage("the node was started without allowed_peers"))?;
         *allowed_peers.write() = parse_node_ids(node_ids)?;
         Ok(())
+    }
+
+    fn host_persistent(&self, key: &str, reference: &Reference) -> PyResult<Reference> {
+        match self.inner.get()?.host_persistent(parse_object_key(key)?, reference.clone_inner()?) {
+            Err(error @ (ReferenceError::NoStateDirectory | ReferenceError::NotLocal)) => Err(to_value_error(error)),
+            result => Ok(result.map_err(Error::Reference)?.into()),
+        }
+    }
+
+    fn load_persistent(&self, key: &str) -> PyResult<Operation> {
+        let (node, key) = (self.inner.get()?.clone(), parse_object_key(key)?);
+        Ok(Operation::spawn(async move {
+            node.load_persistent::<tercet::Reference>(key).await.map(Reference::from).map_err(Error::Reference)
+        })?)
+    }
+
+    fn evict(&self, node_id: &str) -> PyResult<Operation> {
+        let eviction = self.inner.get()?.evict_durably(node_id.parse().map_err(to_value_error)?);
+        Ok(Operation::new(async { eviction.await.map_err(|error| Error::File(error.kind(), error.to_string())) }))
     }
 
     fn publish(&self, name: &str, reference: &Reference) -> PyResult<String> {
@@ -193,6 +228,20 @@ impl NativeNode {
     }
 }
 
+/// Releases the GIL, since the predecessor that has locked the state directory may be in this process. Ctrl-C ends the start.
+fn wait_for_start(py: Python<'_>, builder: NodeBuilder) -> PyResult<Result<Node, StartError>> {
+    let (mut sender, mut receiver) = oneshot::channel();
+    let start = Operation::spawn(async move {
+        tokio::select! {
+            result = builder.start() => drop(sender.send(result)),
+            () = sender.closed() => {}
+        }
+        Ok(NONE)
+    });
+    start?.wait(py)?;
+    Ok(receiver.try_recv().expect("the start has ended while `receiver` existed"))
+}
+
 /// Converts to the result of its function.
 struct ShutdownCompletion(Py<PyAny>);
 
@@ -240,7 +289,9 @@ fn load_config(source: &Bound<'_, PyAny>) -> PyResult<Config> {
 
 fn to_start_error(error: StartError) -> PyErr {
     match &error {
-        StartError::Bind { cause, .. } => io::Error::new(cause.kind(), error.to_string()).into(),
+        StartError::Bind { cause, .. } | StartError::StateDirectory { cause, .. } => {
+            io::Error::new(cause.kind(), error.to_string()).into()
+        }
         _ => to_value_error(error),
     }
 }

@@ -18,7 +18,7 @@ use crate::request::Context;
 use crate::time_slice::yield_if_due;
 use crate::timings::Timings;
 
-const STATE_NAMES: [&str; 6] = ["pending", "healthy", "suspect", "draining", "failed", "broken"];
+const STATE_NAMES: [&str; 7] = ["pending", "healthy", "suspect", "restoring", "draining", "failed", "broken"];
 
 pub type Metadata = BTreeMap<String, String>;
 
@@ -50,10 +50,11 @@ impl Reference {
 }
 
 fn to_state_name(state: &ReferenceState) -> &'static str {
-    let [pending, healthy, suspect, draining, failed, broken] = STATE_NAMES;
+    let [pending, healthy, suspect, restoring, draining, failed, broken] = STATE_NAMES;
     match state {
         ReferenceState::Healthy => healthy,
         ReferenceState::Suspect => suspect,
+        ReferenceState::Restoring => restoring,
         ReferenceState::Draining => draining,
         ReferenceState::Failed(_) => failed,
         ReferenceState::Broken(_) => broken,
@@ -69,7 +70,7 @@ impl Reference {
         Some(self.clone_inner().ok()?.object_id()?.to_string())
     }
 
-    /// "pending", "healthy", "suspect", "draining", "failed" (it never worked) or "broken". It sends nothing.
+    /// "pending", "healthy", "suspect", "restoring", "draining", "failed" (it never worked) or "broken". It sends nothing.
     #[getter]
     fn reference_state(&self) -> Result<&'static str, Error> {
         Ok(to_state_name(&self.clone_inner()?.state()))

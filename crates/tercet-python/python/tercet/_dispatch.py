@@ -16,10 +16,12 @@ from tercet._errors import ForkedProcessError
 from tercet._event_loop import get_driver
 from tercet._finalizers import FinalizerQueue
 from tercet._handlers import HostedObject, run_builtin_method
-from tercet._native import NativeNode, Reference, Request, RequestQueue, call_in_main_thread
+from tercet._loader import ObjectLoader
+from tercet._native import LoadRequest, NativeNode, Reference, Request, RequestQueue, call_in_main_thread
 from tercet._thread_pool import ThreadPool
 
 _MAX_BUILTIN_THREAD_COUNT = 8
+_LOADER_THREAD_COUNT = 64
 _MAX_SPARE_TASK_COUNT = 32
 _LOOP_POLL_INTERVAL_SECONDS = 0.005
 
@@ -57,6 +59,9 @@ class Dispatcher:
         self._executor = executor
         # An operator must reach a host whose handler threads are all busy.
         self._builtin_executor = ThreadPool(_MAX_BUILTIN_THREAD_COUNT)
+        # Handlers that wait for a load may occupy all of their threads.
+        self._loader_executor = ThreadPool(_LOADER_THREAD_COUNT, replaces_stalled_threads=True)
+        self._loader: ObjectLoader | None = None
         self._finalizers = FinalizerQueue()
         self._objects: dict[int | None, HostedObject] = {}
         self._object_keys = itertools.count()
@@ -75,6 +80,16 @@ class Dispatcher:
         object_key = next(self._object_keys)
         self._objects[object_key] = hosted
         return self._queue.create_object(object_key, hosted.interface.description, loop_queue)
+
+    def set_loader(self, loader: ObjectLoader) -> None:
+        """It is not thread-safe."""
+        if loader.loop:
+            dispatcher = self._get_loop_dispatcher(loader.loop)
+            dispatcher.loader = loader
+            dispatcher.queue.receive_loads(self._node)
+        else:
+            self._loader = loader
+            self._queue.receive_loads(self._node)
 
     def record_shutdown(self) -> None:
         """The shutdown may block the current event loop, so it must not wait for that loop's finalizers."""
@@ -118,6 +133,7 @@ class Dispatcher:
         while self._handle_events(self._queue.receive_events().wait()):
             pass
         self._builtin_executor.shutdown(wait=False)
+        self._loader_executor.shutdown(wait=False)
         self._drop_remaining_objects()
         self._finalizers.executor.shutdown(wait=True)
         self._queue.close()  # `Node.shutdown` waits for this.
@@ -167,6 +183,14 @@ class Dispatcher:
             if isinstance(event, Request):
                 self._finalizers.wait_for_finalizers()
                 self._submit_request(event)
+            elif isinstance(event, LoadRequest) and self._loader:
+                self._finalizers.wait_for_finalizers()
+                try:
+                    self._loader_executor.submit(
+                        event.key, partial(self._loader.run_blocking_load, event), lambda: False
+                    )
+                except RuntimeError as error:
+                    event.send_failure(f"cannot start a thread for the object loader: {error}")
         return bool(events)
 
     def _submit_request(self, request: Request) -> None:
@@ -191,6 +215,7 @@ class _LoopDispatcher:
     ) -> None:
         self.queue = RequestQueue(node)
         self.is_closed = False
+        self.loader: ObjectLoader | None = None
         self._node = node
         self._objects = objects
         self._tasks: set[asyncio.Task[None]] = set()
@@ -256,9 +281,11 @@ class _LoopDispatcher:
         return bool(events)
 
     def _handle_event(self, event: object) -> Coroutine[Any, Any, None] | None:
-        """Drops a released object, or returns the coroutine that runs a request."""
+        """Drops a released object, or returns the coroutine that runs a request or a load."""
         if isinstance(event, int):
             self._objects.pop(event, None)
         elif isinstance(event, Request) and (hosted := self._objects.get(event.object_key)):
             return hosted.run_async_method(event)
+        elif isinstance(event, LoadRequest) and self.loader:
+            return self.loader.run_async_load(event)
         return None

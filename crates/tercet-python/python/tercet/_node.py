@@ -3,7 +3,7 @@
 import asyncio
 import os
 import threading
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
 from typing import Any, Self
@@ -11,6 +11,7 @@ from typing import Any, Self
 from tercet._dispatch import Dispatcher
 from tercet._handlers import HostedObject
 from tercet._interceptors import handler_context
+from tercet._loader import ObjectLoader
 from tercet._logging import start_log_thread
 from tercet._native import BlobConfig, BlobFetch, NativeNode, NodeKey, Operation, Reconnecting, Reference
 from tercet._thread_pool import ThreadPool
@@ -34,6 +35,10 @@ class Node:
         name: The node's name in logs and `tercet top`.
         allowed_peers: IDs of the only nodes with which this one has sessions, whichever dials. Default: any node.
         blob_config: The node's location, upload limit and other settings for blobs.
+        state_directory: Lets the node host persistent objects. It needs a stored `key`. The constructor blocks while
+            another node has locked the directory, and raises `OSError` if it stays locked or cannot be used.
+        object_loader: A function of the node and a key, which returns a new instance of that persistent object, or None
+            if it no longer exists. An `async def` function runs on the current event loop, and any other in a thread.
     """
 
     def __init__(
@@ -47,15 +52,23 @@ class Node:
         name: str | None = None,
         allowed_peers: Iterable[str] | None = None,
         blob_config: BlobConfig | None = None,
+        state_directory: str | os.PathLike[str] | None = None,
+        object_loader: Callable[["Node", str], object] | None = None,
     ) -> None:
+        loader = None if object_loader is None else ObjectLoader(object_loader, self, self.host)
         start_log_thread()
         if max_handler_threads is None:
             self._executor = ThreadPool(_DEFAULT_THREAD_COUNT, replaces_stalled_threads=True)
         else:
             self._executor = ThreadPool(max_handler_threads)
-        self._node = NativeNode(listen, advertise, key, config, name, allowed_peers, blob_config)
+        self._node = NativeNode(
+            listen, advertise, key, config, name, allowed_peers, blob_config, state_directory, loader is not None
+        )
         self._dispatcher: Dispatcher | None = None
         self._dispatcher_lock = threading.Lock()
+        if loader:
+            with self._lock_dispatcher() as dispatcher:
+                dispatcher.set_loader(loader)
 
     @property
     def id(self) -> str:
@@ -74,6 +87,22 @@ class Node:
             self._dispatcher.drop_released_objects()
         with self._lock_dispatcher() as dispatcher:
             return dispatcher.host_object(hosted)
+
+    def host_persistent(self, key: str, target: object) -> Reference:
+        """Like `host`, but the references survive a restart of this node, after which `object_loader` gets `key`.
+
+        `key` has 1 to 255 bytes in UTF-8, and must never name another object. If it is loaded, the result names that
+        instance instead of `target`. The object must store a call's effects before it returns. `target`, like
+        the loader's result, can also be the reference to a new object of this node, such as a blob.
+        """
+        if isinstance(target, Reference):
+            return self._node.host_persistent(key, target)
+        with self.host(target) as reference:
+            return self._node.host_persistent(key, reference)
+
+    def load_persistent(self, key: str) -> Operation[Reference]:
+        """Returns the persistent object with `key`, and calls `object_loader` unless it is loaded."""
+        return self._node.load_persistent(key)
 
     @contextmanager
     def _lock_dispatcher(self) -> Iterator[Dispatcher]:
@@ -150,6 +179,13 @@ class Node:
     def set_allowed_peers(self, node_ids: Iterable[str]) -> None:
         """Replaces the `allowed_peers` with which the node was started. Existing sessions continue."""
         self._node.set_allowed_peers(node_ids)
+
+    def evict(self, node_id: str) -> Operation[int]:
+        """Ends the sessions with a peer, which breaks its references. It can connect again.
+
+        The operation returns the number of sessions once no restart can restore those references.
+        """
+        return self._node.evict(node_id)
 
     def drain(self) -> Operation[None]:
         """Refuses the node's URIs and shows holders "draining". Waits until no gift or call is left."""

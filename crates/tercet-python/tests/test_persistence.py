@@ -1,0 +1,198 @@
+"""Persistent objects, with Python as their host and as their holder."""
+
+import asyncio
+import gc
+import shutil
+import subprocess
+import sys
+import threading
+import time
+import weakref
+from pathlib import Path
+
+import pytest
+
+import tercet
+
+
+class HostProcess:
+    def __init__(self, directory, loader_kind):
+        self.directory, self.loader_kind, self.address = directory, loader_kind, "127.0.0.1:0"
+        self.start()
+
+    def start(self):
+        script = Path(__file__).with_name("persistent_host.py")
+        command = [sys.executable, script, self.directory, self.address, self.loader_kind]
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.address, self.uri = self.process.stdout.readline().split()
+
+    def kill(self):
+        with self.process:
+            self.process.kill()
+
+    def restart(self):
+        self.kill()
+        self.start()
+
+
+class Value:
+    @tercet.method
+    def read(self):
+        return 7
+
+
+@pytest.fixture(params=["async", "blocking"])
+def process(request, tmp_path):
+    process = HostProcess(tmp_path, request.param)
+    yield process
+    process.kill()
+
+
+@pytest.fixture
+async def store(process, client):
+    return await client.connect(process.uri)
+
+
+async def test_gift_survives_a_kill_of_its_host_without_its_giver(process, client):
+    async with tercet.Node() as giver:
+        counter = await (await giver.connect(process.uri)).create(key="größe")
+        gift = client.redeem(await counter.issue_certificate(client.id))
+        assert await gift.add(amount=1) == 1
+    object_id = gift.object_id
+    lost_call = gift.add(amount=10, delay=60)
+    while (process.directory / "größe").read_text() != "11":
+        await asyncio.sleep(0.01)
+    process.kill()
+    assert await gift.wait_for_reference_state("restoring") == "restoring"
+    queued_calls = [gift.add(amount=100), gift.add(amount=1000)]
+    process.start()
+    with pytest.raises(tercet.OutcomeUnknownError):
+        await lost_call
+    assert [await call for call in queued_calls] == [111, 1111]
+    assert (gift.reference_state, gift.object_id) == ("healthy", object_id)
+
+
+async def test_revocation_and_eviction_survive_a_restart(process, store):
+    counter = await store.create(key="counter")
+    revocable, revoker = counter.revocable()
+    async with tercet.Node() as revoked_node, tercet.Node() as evicted_node:
+        revoked = revoked_node.redeem(await revocable.issue_certificate(revoked_node.id))
+        evicted = evicted_node.redeem(await counter.issue_certificate(evicted_node.id))
+        assert [await revoked.add(amount=1), await evicted.add(amount=1)] == [1, 2]
+        assert await store.evict(node_id=evicted_node.id) == 1
+        process.restart()
+        await revoker.revoke()
+        process.restart()
+        for reference in [revoked, evicted]:
+            with pytest.raises(tercet.CallError):
+                await reference.add(amount=1)
+            assert await reference.wait_for_reference_state() == "broken"
+        assert (process.directory / "counter").read_text() == "2"
+
+
+async def test_only_the_references_of_unloadable_objects_break(process, store):
+    deleted, damaged, intact = [await store.create(key=key) for key in ["deleted", "damaged", "intact"]]
+    assert [await counter.add(amount=1) for counter in [deleted, damaged, intact]] == [1, 1, 1]
+    process.kill()
+    (process.directory / "deleted").unlink()
+    (process.directory / "damaged").write_text("?")
+    process.start()
+    with pytest.raises(tercet.CallError):
+        await store.create(key="other")
+    assert "no longer exists" in str(await deleted.closed())
+    assert "ValueError: damaged is damaged" in str(await damaged.closed())
+    assert await intact.add(amount=1) == 2
+
+
+async def test_empty_directory_restores_nothing(process, store):
+    counter = await store.create(key="counter")
+    await counter.add(amount=1)
+    process.kill()
+    shutil.rmtree(process.directory / "tercet")
+    process.start()
+    with pytest.raises(tercet.CallError):
+        await counter.add(amount=1)
+    assert "state directory" in str(await counter.closed())
+
+
+async def test_blob_survives_a_restart(tmp_path, client):
+    async def load_blob(node, key):
+        return await node.host_blob(key.encode())
+
+    options = {"key": tercet.NodeKey.generate(), "state_directory": tmp_path, "object_loader": load_blob}
+    async with tercet.Node("127.0.0.1:0", **options) as node:
+        blob = await client.connect(node.publish("blob", node.host_persistent("abc", await node.host_blob(b"abc"))))
+    async with tercet.Node(node.addresses[0], **options):
+        await blob.wait_for_reference_state("healthy")
+        assert await client.fetch_blob(blob).read_all() == b"abc"
+
+
+def test_key_has_one_instance_until_it_is_released(tmp_path):
+    instances = []
+
+    def load_value(node, key):
+        instances.append(weakref.ref(value := Value()))
+        return value
+
+    with tercet.Node(key=tercet.NodeKey.generate(), state_directory=tmp_path, object_loader=load_value) as node:
+        with node.load_persistent("a").wait() as first, node.host_persistent("a", Value()) as second:
+            assert (first.object_id, second.read().wait(), len(instances)) == (second.object_id, 7, 1)
+        while instances[0]():
+            time.sleep(0.01)
+        assert (node.load_persistent("a").wait().read().wait(), len(instances)) == (7, 2)
+
+
+def test_successor_waits_for_a_running_handler_without_the_gil(tmp_path):
+    key, started, events = tercet.NodeKey.generate(), threading.Event(), []
+
+    class Slow:
+        @tercet.method
+        def run(self):
+            started.set()
+            time.sleep(0.5)
+            events.append("handler returned")
+
+    predecessor = tercet.Node(key=key, state_directory=tmp_path, config={"shutdown_timeout": "10ms"})
+    predecessor.host_persistent("slow", Slow()).run().detach()
+    started.wait()
+    shutdown = predecessor.shutdown()
+    with tercet.Node(key=key, state_directory=tmp_path):
+        events.append("successor started")
+    shutdown.wait()
+    assert events == ["handler returned", "successor started"]
+
+
+def test_bad_input_is_refused_with_its_cause(tmp_path):
+    key = tercet.NodeKey.generate()
+
+    async def load_async(node, key):
+        return Value()
+
+    with pytest.raises(ValueError, match="stored `key`"):
+        tercet.Node(state_directory=tmp_path)
+    with pytest.raises(ValueError, match="state_directory"):
+        tercet.Node(key=key, object_loader=lambda node, key: None)
+    with pytest.raises(RuntimeError, match="running event loop"):
+        tercet.Node(key=key, state_directory=tmp_path, object_loader=load_async)
+    with tercet.Node() as node, pytest.raises(ValueError, match="state_directory"):
+        node.host_persistent("a", Value())
+    with tercet.Node(key=key, state_directory=tmp_path, object_loader=lambda *args: load_async(*args)) as node:
+        for object_key in ["", "x" * 256]:
+            with pytest.raises(ValueError, match="255"):
+                node.host_persistent(object_key, Value())
+        with pytest.raises(tercet.BrokenReferenceError, match="async def"):
+            node.load_persistent("a").wait()
+        with pytest.raises(BlockingIOError, match="locked"):
+            tercet.Node(key=key, state_directory=tmp_path, config={"shutdown_timeout": "10ms"})
+    (tmp_path / "state").write_text("other")
+    with pytest.raises(OSError, match="damaged"):
+        tercet.Node(key=key, state_directory=tmp_path)
+
+
+def test_node_with_a_loader_is_collected_after_its_shutdown(tmp_path):
+    with tercet.Node(key=tercet.NodeKey.generate(), state_directory=tmp_path, object_loader=lambda *_: Value()) as node:
+        node.load_persistent("a").wait()
+    reference = weakref.ref(node)
+    del node
+    while reference():
+        gc.collect()
