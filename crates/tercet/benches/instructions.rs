@@ -1,17 +1,19 @@
 //! Counts the instructions of a call, a handoff, a first contact and short streams under Valgrind, with all nodes on one thread.
 //!
 //! `cargo bench -p tercet --bench instructions` fails if a count differs from `instructions.txt` by more than
-//! `TOLERANCE`. With `-- --update` it rewrites that file.
+//! `TOLERANCE`. With `-- --update` it rewrites that file. It also fails if the handoff of a persistent object costs
+//! over `MAX_PERSISTENCE_OVERHEAD` more than another's.
 
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use tercet::{ByteStream, Config, Node};
+use tercet::{ByteStream, Config, Node, NodeBuilder, NodeKey};
 
 const FIGURES_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/benches/instructions.txt");
 const TOLERANCE: f64 = 0.04;
+const MAX_PERSISTENCE_OVERHEAD: f64 = 0.1;
 /// Timers add instructions to a run that the machine delays, so the lowest of several runs counts.
 const RUN_COUNT: usize = 3;
 const WARMUP_COUNT: usize = 20;
@@ -60,15 +62,23 @@ async fn check_echo(shard: &ServiceRef) -> bool {
 }
 
 /// Without spare keys and polling, a count contains no work for later operations and does not depend on timing.
-async fn start_node() -> Result<Node> {
+async fn start_node(builder: NodeBuilder) -> Result<Node> {
     let config = Config { spare_key_count: 0, max_spin_duration: Duration::ZERO, ..Config::default() };
     let config = Config { max_datagram_bytes: ETHERNET_DATAGRAM_BYTES, ..config };
-    Ok(Node::builder().listen("127.0.0.1:0".parse()?).config(config).start().await?)
+    Ok(builder.listen("127.0.0.1:0".parse()?).config(config).start().await?)
 }
 
 async fn start_service(client: &Node) -> Result<(Node, ServiceRef)> {
-    let node = start_node().await?;
+    let node = start_node(Node::builder()).await?;
     let service = client.connect(&node.publish("service", &ServiceRef::new(&node, Server))?).await?;
+    Ok((node, service))
+}
+
+/// The state directory is in the temporary directory of the run.
+async fn start_persistent_service(client: &Node) -> Result<(Node, ServiceRef)> {
+    let node = start_node(Node::builder().key(NodeKey::generate()).state_directory("state")).await?;
+    let service = node.host_persistent(1.into(), ServiceRef::new(&node, Server))?;
+    let service = client.connect(&node.publish("service", &service)?).await?;
     Ok((node, service))
 }
 
@@ -80,8 +90,11 @@ fn mark_measurement_boundary() {
 
 #[tokio::main(flavor = "current_thread")]
 async fn run_operations(kind: &str, count: usize) -> Result<()> {
-    let scheduler = start_node().await?;
-    let (_host, shard) = start_service(&scheduler).await?;
+    let scheduler = start_node(Node::builder()).await?;
+    let (_host, shard) = match kind {
+        "persistent-handoff" => start_persistent_service(&scheduler).await?,
+        _ => start_service(&scheduler).await?,
+    };
     let mut workers = Vec::new();
     for _ in 0..if kind == "first-contact" { WARMUP_COUNT + count } else { 1 } {
         workers.push(start_service(&scheduler).await?);
@@ -139,6 +152,12 @@ fn main() -> Result<()> {
         let stored: u64 = stored.with_context(|| format!("{FIGURES_PATH} lacks {kind}"))?.trim().parse()?;
         let change = measured as f64 / stored as f64 - 1.0;
         println!("{kind}: {measured} instructions, {:+.1}% from {stored}; runs: {runs:?}", 100.0 * change);
+        if kind == "handoff" {
+            let runs = (0..RUN_COUNT).map(|_| count_instructions("persistent-handoff", count)).collect::<Result<Vec<_>>>()?;
+            let overhead = runs.iter().copied().fold(u64::MAX, u64::min) as f64 / measured as f64 - 1.0;
+            println!("persistent-handoff: {:+.1}% from handoff; runs: {runs:?}", 100.0 * overhead);
+            ensure!(overhead <= MAX_PERSISTENCE_OVERHEAD, "the overhead exceeds {MAX_PERSISTENCE_OVERHEAD}");
+        }
         figures += &format!("{kind} {measured}\n");
         changed_kinds.extend((change.abs() > TOLERANCE).then_some(kind));
     }

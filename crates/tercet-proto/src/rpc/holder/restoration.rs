@@ -77,6 +77,7 @@ pub(in crate::rpc) struct Restoration {
     pub quota: Option<Quota>,
     /// Why that session ended.
     cause: ReferenceError,
+    /// The start of the outage.
     started_at: Time,
 }
 
@@ -144,7 +145,11 @@ impl Tables {
         let restoration = self.restorations.entries.entry(credential.generation).or_insert_with(|| {
             let (references, revokers) = Default::default();
             let (credential, quota, cause) = (credential.clone(), quota.cloned(), cause.clone());
-            Restoration { credential, references, revokers, quota, cause, started_at: self.now }
+            let started_at = match cause {
+                ReferenceError::Session(SessionError::LeaseExpired { lease_duration, .. }) => self.now.saturating_sub(lease_duration),
+                _ => self.now,
+            };
+            Restoration { credential, references, revokers, quota, cause, started_at }
         });
         if restoration.credential.expiry < credential.expiry {
             restoration.credential = credential.clone();

@@ -2,6 +2,8 @@
 //!
 //! The host stores nothing for a reference: its holder keeps a token. The state directory has only what ends tokens early.
 
+#[cfg(feature = "fuzzing")]
+pub(super) mod fuzzing;
 mod key;
 mod log;
 mod state_file;

@@ -1,1 +1,228 @@
+use data_encoding::HEXLOWER;
 
+use super::*;
+use crate::identity::Incarnation;
+use crate::io::SessionKey;
+use crate::memory::Quota;
+use crate::rpc::ids::{RevokerId, SessionAddress};
+use crate::wire::Wire;
+use crate::Grant;
+
+/// Lines of hexadecimal bytes, which every later release must accept: the output of [`create_fixture`] in release 0.4.0.
+const STORED_FIXTURE: &str = include_str!("state-0.4.0.txt");
+const HOUR: Duration = Duration::from_hours(1);
+const START: Duration = Duration::from_secs(1_800_000_000);
+
+/// A process, and the file that it has written.
+struct Host {
+    state: StoredState,
+    file: Vec<u8>,
+}
+
+impl Host {
+    fn start(file: Option<&[u8]>, wall_time: Duration, config: &Config) -> Result<Self, StateFileError> {
+        let (key, entropy) = (NodeKey::from_bytes([1; 32]), Entropy::from_seed([2; 32]));
+        let mut host = Self { state: StoredState::open(file, b"identity", &key, config, entropy)?, file: Vec::new() };
+        host.state.advance_wall_clock(Time::ZERO, wall_time);
+        host.write_changes();
+        Ok(host)
+    }
+
+    fn create() -> Self {
+        Self::start(None, START, &Config::default()).unwrap()
+    }
+
+    fn restart(&self, wall_time: Duration) -> Self {
+        Self::start(Some(&self.file), wall_time, &Config::default()).unwrap()
+    }
+
+    fn write_changes(&mut self) {
+        let write = self.state.poll_write(Time::ZERO).unwrap();
+        self.file.truncate(if write.is_replacement { 0 } else { usize::MAX });
+        self.file.extend(write.bytes);
+    }
+
+    fn revoke(&mut self, number: u64) {
+        let waiter = Revocation::new(SessionAddress { partition: 0, key: SessionKey::LOOPBACK }, RevokerId(number));
+        self.state.record_revocation(Time::ZERO, name_revoker(number), &waiter);
+        self.write_changes();
+    }
+
+    fn evict(&mut self, holder: u8) {
+        self.state.record_eviction(Time::ZERO, create_id(holder));
+        self.write_changes();
+    }
+
+    fn issue_token(&self, holder: u8, revokers: &[u64]) -> Vec<u8> {
+        let quota = Quota::new(&Config::default()).open_publication([3; 16]).open_child(create_id(9));
+        let claims = TokenClaims {
+            period: self.state.start_period(Time::ZERO),
+            object_key: ObjectKey::new("outputs/17").unwrap(),
+            grant: Grant::new().methods(["get"]).no_onward_gifts(),
+            gift_expiry: Some(START + 24 * HOUR),
+            has_certificate: true,
+            revokers: revokers.iter().copied().map(name_revoker).collect(),
+            quota: quota.get_giver_path(create_id(holder)),
+        };
+        self.state.keys.seal_token(create_id(holder), 4, &claims)
+    }
+
+    fn admit_token(&self, holder: u8, token: &[u8]) -> Result<Rights, ReferenceError> {
+        let claims = self.state.keys.open_token(create_id(holder), token).ok_or(ReferenceError::RestoreRefused)?;
+        self.state.admit_token(Time::ZERO, create_id(holder), &claims)
+    }
+
+    fn find_refusal(&self, holder: u8, token: &[u8]) -> Option<ReferenceError> {
+        self.admit_token(holder, token).err()
+    }
+}
+
+fn create_id(index: u8) -> NodeId {
+    NodeId::from_bytes([index; 32])
+}
+
+fn name_revoker(number: u64) -> RevokerName {
+    RevokerName { giver: create_id(9), incarnation: Incarnation([5; 8]), partition: 6, id: RevokerId(number) }
+}
+
+const REFUSED: Option<ReferenceError> = Some(ReferenceError::RestoreRefused);
+const REVOKED: Option<ReferenceError> = Some(ReferenceError::Revoked);
+const EVICTED: Option<ReferenceError> = Some(ReferenceError::Session(SessionError::Evicted));
+
+/// Returns a file with entries in both kinds of block; a valid, two revoked and an evicted token; the identifier and the key
+/// of a credential; and an object's number.
+fn create_fixture() -> Vec<Vec<u8>> {
+    let mut first = Host::create();
+    let tokens = [(1, 1), (1, 2), (1, 3), (2, 1)].map(|(holder, revoker)| first.issue_token(holder, &[revoker]));
+    let period = first.state.start_period(Time::ZERO);
+    first.revoke(2);
+    let mut second = first.restart(START);
+    second.revoke(3);
+    second.evict(2);
+    let (keys, object_key) = (&first.state.keys, ObjectKey::new("outputs/17").unwrap());
+    let key = keys.compute_credential_key(create_id(1), period);
+    let values = [period.encode_to_vec(), key.to_vec(), keys.compute_object_number(&object_key).encode_to_vec()];
+    [second.file].into_iter().chain(tokens).chain(values).collect()
+}
+
+#[test]
+fn open_the_stored_directory_and_its_tokens() {
+    let stored = Vec::from_iter(STORED_FIXTURE.lines().map(|line| HEXLOWER.decode(line.as_bytes()).unwrap()));
+    let [file, valid, revoked, also_revoked, evicted, identifier, key, number] = &stored[..] else { panic!() };
+    let host = Host::start(Some(file), START + HOUR / 2, &Config::default()).unwrap();
+    let refusals = [(1, revoked), (1, also_revoked), (2, evicted)].map(|(holder, token)| host.find_refusal(holder, token));
+    assert_eq!(refusals, [REVOKED, REVOKED, EVICTED]);
+    let rights = host.admit_token(1, valid).unwrap();
+    assert_eq!((rights.expiry - Time::ZERO, rights.list_open_revokers()), (47 * HOUR / 2, Some(vec![name_revoker(1)])));
+    assert!(rights.check_method("get").is_ok() && rights.check_method("put").is_err() && !rights.allows_onward_gifts());
+    let object_key = host.state.keys.open_token(create_id(1), valid).unwrap().object_key;
+    assert_eq!(&host.state.keys.compute_object_number(&object_key).encode_to_vec(), number);
+    let period = Wire::decode_exact(identifier).unwrap();
+    assert_eq!(host.state.authorize(Time::ZERO, create_id(1), period).as_ref().map(|key| &key[..]), Some(&key[..]));
+    // The previous release must also open what this one writes, for a rollback.
+    assert_eq!(create_fixture(), stored);
+}
+
+#[test]
+fn refuse_a_token_that_is_altered_foreign_expired_or_of_this_process() {
+    let first = Host::create();
+    let (token, second) = (first.issue_token(1, &[]), first.restart(START));
+    assert_eq!(second.find_refusal(1, &token), None);
+    for index in 0..token.len() {
+        let mut altered = token.clone();
+        altered[index] ^= 1;
+        assert_eq!([&altered[..], &token[..index]].map(|bytes| second.find_refusal(1, bytes)), [REFUSED; 2]);
+    }
+    assert_eq!(second.find_refusal(2, &token), REFUSED);
+    assert_eq!(first.find_refusal(1, &token), REFUSED);
+    let late = first.restart(START + HOUR);
+    assert_eq!(late.find_refusal(1, &token), REFUSED);
+    assert_eq!(late.restart(START).find_refusal(1, &token), REFUSED, "the clock was set back");
+    assert!(!token.windows(7).any(|window| window == b"outputs"));
+}
+
+#[test]
+fn revive_no_token_by_purging_under_a_wrong_clock() {
+    for end_token in [Host::revoke as fn(&mut Host, u64), |host, _| host.evict(1)] {
+        let first = Host::create();
+        first.state.advance_wall_clock(Time::ZERO, START + 10 * HOUR);
+        let token = first.issue_token(1, &[1]);
+        let mut second = first.restart(START);
+        end_token(&mut second, 1);
+        let third = second.restart(START + 2 * HOUR);
+        assert_eq!(lock(&third.state.log).contents.count_entries(), 0);
+        assert_eq!([&third, &third.restart(START)].map(|host| host.find_refusal(1, &token)), [REFUSED; 2]);
+    }
+}
+
+#[test]
+fn extend_no_gift_by_a_clock_that_was_set_back() {
+    let first = Host::create();
+    first.state.advance_wall_clock(Time::ZERO, START + 20 * HOUR);
+    let rights = first.restart(START).admit_token(1, &first.issue_token(1, &[])).unwrap();
+    assert_eq!(rights.expiry - Time::ZERO, 4 * HOUR);
+}
+
+#[test]
+fn refuse_only_older_revocable_tokens_beyond_the_limit() {
+    let mut first = Host::start(None, START, &Config { max_logged_revocations: 2, ..Config::default() }).unwrap();
+    let [plain, oldest] = [&[][..], &[0]].map(|revokers| first.issue_token(1, revokers));
+    first.revoke(0);
+    let [revoked, recent] = [1, 9].map(|revoker| first.issue_token(1, &[revoker]));
+    (1..3).for_each(|number| first.revoke(number));
+    lock(&first.state.log).file = None;
+    first.write_changes();
+    let second = first.restart(START);
+    assert_eq!([plain, oldest, revoked, recent].map(|token| second.find_refusal(1, &token)), [None, REFUSED, REVOKED, None]);
+}
+
+#[test]
+fn revive_no_token_by_any_damage_but_the_loss_of_whole_blocks() {
+    let mut first = Host::create();
+    let (token, first_length) = (first.issue_token(1, &[2]), first.file.len());
+    first.revoke(1);
+    let second_length = first.file.len();
+    first.revoke(2);
+    for index in 0..first.file.len() {
+        let (mut flipped, mut zeroed) = (first.file.clone(), first.file.clone());
+        flipped[index] ^= 0x10;
+        zeroed[index..].fill(0);
+        let truncated = Some(&first.file[..index]).filter(|_| ![first_length, second_length].contains(&index));
+        for file in [&flipped[..], &zeroed].into_iter().chain(truncated) {
+            match Host::start(Some(file), START, &Config::default()) {
+                Ok(host) => assert!(index >= first_length && host.restart(START).find_refusal(1, &token).is_some()),
+                Err(error) => assert!(index < second_length + 8, "an interrupted append fails with: {error}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn keep_the_file_within_a_multiple_of_its_live_entries() {
+    let mut host = Host::create();
+    let token = host.issue_token(1, &[1]);
+    let lengths = (0..2 * MIN_OBSOLETE_RECORDS).map(|_| {
+        host.revoke(1);
+        host.file.len()
+    });
+    assert!(lengths.max() < Some(50 * MIN_OBSOLETE_RECORDS));
+    assert_eq!(host.restart(START).find_refusal(1, &token), REVOKED);
+}
+
+#[test]
+fn fit_the_largest_claims_into_a_token() {
+    let (host, root) = (Host::create(), Quota::new(&Config::default()));
+    let quota = (1..9).fold(root.open_publication([0; 16]), |giver, index| giver.open_child(create_id(index)));
+    let stamp = Stamp { generation: u64::MAX, sequence: u64::MAX };
+    let claims = TokenClaims {
+        period: TokenPeriod { stamp, started_at: Duration::MAX, lifetime: Duration::MAX },
+        object_key: ObjectKey::new([0; 255]).unwrap(),
+        grant: Grant::new().methods(["a".repeat(223), "b".repeat(223)]).lifetime(Duration::MAX),
+        gift_expiry: Some(Duration::MAX),
+        has_certificate: true,
+        revokers: vec![name_revoker(u64::MAX); RevokerId::MAX_DEPTH],
+        quota: quota.get_giver_path(create_id(0)),
+    };
+    assert!(host.state.keys.open_token(create_id(0), &host.state.keys.seal_token(create_id(0), 0, &claims)).is_some());
+    assert_eq!([0, 256].map(|length| ObjectKey::new(vec![0; length]).is_err()), [true; 2]);
+}

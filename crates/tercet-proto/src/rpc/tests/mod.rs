@@ -19,6 +19,7 @@ mod order;
 mod pipelines;
 mod prerequisites;
 mod replays;
+mod restoration;
 mod retention;
 mod sessions;
 mod stored_frames;

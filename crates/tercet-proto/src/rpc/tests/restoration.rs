@@ -1,0 +1,242 @@
+//! The times, loads and races of restorations. `crates/tercet/tests/persistence` has the rules on real processes.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::memory::Resource;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A network whose `HOST` has a state directory.
+#[derive(derive_more::Deref, derive_more::DerefMut)]
+struct Cluster {
+    #[deref]
+    #[deref_mut]
+    network: Network,
+    state: Arc<StoredState>,
+    file: Vec<u8>,
+    start_count: u8,
+}
+
+fn open_state(file: Option<&[u8]>, config: &Config, now: Time) -> (Arc<StoredState>, Vec<u8>) {
+    let state = StoredState::open(file, &[], &NodeKey::from_bytes([HOST as u8; 32]), config, Entropy::from_seed([0; 32]));
+    let state = Arc::new(state.unwrap());
+    let file = state.poll_write(now).unwrap().bytes;
+    (state, file)
+}
+
+impl Cluster {
+    /// Also returns `CALLER`'s reference to a persistent object.
+    fn new(config: &Config) -> (Self, ReferenceId) {
+        let (mut network, (state, file)) = (Network::new(config), open_state(None, config, Time::ZERO));
+        network.endpoints[HOST].set_stored_state(state.clone());
+        let mut cluster = Self { network, state, file, start_count: 0 };
+        let object = cluster.create_object();
+        let uri = cluster.endpoints[HOST].publish("object", object.into()).unwrap();
+        let reference = cluster.endpoints[CALLER].connect(&uri);
+        cluster.run_for(SECOND);
+        (cluster, reference)
+    }
+
+    fn create_object(&mut self) -> ReferenceId {
+        self.endpoints[HOST].create_persistent_object(Default::default(), 1.into()).unwrap().1
+    }
+
+    fn restart_host(&mut self, config: &Config) {
+        self.start_count += 1;
+        (self.state, self.file) = open_state(Some(&self.file), config, self.now);
+        let (key, addresses) = (NodeKey::from_bytes([HOST as u8; 32]), vec![create_address(HOST).into()]);
+        let mut endpoint = Endpoint::new(key, addresses, config.clone(), [100 + self.start_count; 32], self.now).unwrap();
+        endpoint.set_stored_state(self.state.clone());
+        (self.endpoints[HOST], self.requests[HOST], self.events[HOST]) = (endpoint, VecDeque::new(), Vec::new());
+        (self.rejected, self.isolated) = (None, None);
+    }
+
+    fn write_state(&mut self, is_durable: bool) {
+        let write = self.state.poll_write(self.now).unwrap();
+        if is_durable {
+            self.file.truncate(if write.is_replacement { 0 } else { usize::MAX });
+            self.file.extend(&write.bytes);
+        }
+        self.endpoints[HOST].finish_state_write(write, is_durable);
+    }
+
+    fn has_restore_request(network: &mut Network) -> bool {
+        network.events[HOST].iter().any(|event| matches!(event, Event::RestoreRequested(_)))
+    }
+
+    /// Returns the number of restorations.
+    fn finish_loads(&mut self) -> usize {
+        let (object, mut count) = (self.create_object(), 0);
+        for event in self.take_events(HOST) {
+            if let Event::RestoreRequested(request) = event {
+                self.endpoints[HOST].finish_restoration(*request, Ok(object));
+                count += 1;
+            }
+        }
+        self.run_for(SECOND / 10);
+        count
+    }
+
+    /// Returns `CALLEE`'s confirmed gift.
+    fn give_reference(&mut self, gift: &Gift) -> ReferenceId {
+        let recipient = self.endpoints[CALLEE].0.tables.node.id;
+        let Poll::Ready(Ok(certificate)) = self.endpoints[CALLER].issue_certificate(gift, recipient) else { panic!() };
+        let id = self.endpoints[CALLEE].redeem(certificate);
+        self.run_for(SECOND / 100);
+        id
+    }
+
+    fn get_state(&mut self, holder: usize, reference: ReferenceId) -> ReferenceState {
+        self.endpoints[holder].reference(reference).watch_state()
+    }
+
+    fn is_revocation_confirmed(&mut self) -> bool {
+        self.take_events(CALLER).iter().any(|event| matches!(event, Event::Revoked { result: Ok(()), .. }))
+    }
+}
+
+#[test]
+fn find_a_restarted_host_quickly_and_send_it_little_while_it_is_down() {
+    for is_port_closed in [true, false] {
+        for outage in [3, 30, 90, 600].map(Duration::from_secs) {
+            let (mut cluster, reference) = Cluster::new(&Config::default());
+            (cluster.rejected, cluster.isolated) = if is_port_closed { (Some(HOST), None) } else { (None, Some(HOST)) };
+            cluster.start_call(reference, OutgoingCall::default());
+            cluster.run_for(outage / 2);
+            let count_sent = |cluster: &Cluster| {
+                (cluster.endpoints[CALLER].statistics().counters.bytes_sent, cluster.dial_counts[CALLER] as u64)
+            };
+            let (earlier_bytes, earlier_dials) = count_sent(&cluster);
+            cluster.run_for(outage / 2);
+            let ((byte_count, dial_count), seconds) = (count_sent(&cluster), outage.as_secs().div_ceil(2));
+            cluster.restart_host(&Config::default());
+            let delay = cluster.run_until(Cluster::has_restore_request);
+            let rates = ((byte_count - earlier_bytes) / seconds, (dial_count - earlier_dials) as f64 / seconds as f64);
+            let case = format!("closed port: {is_port_closed}, outage: {outage:?}, delay: {delay:?}, bytes and dials a second: {rates:?}");
+            assert!(delay <= (SECOND * 5 / 4).max(outage / 50) && rates.0 <= 200 && rates.1 <= 1.0, "{case}");
+            assert_eq!((cluster.finish_loads(), cluster.get_state(CALLER, reference)), (1, ReferenceState::Healthy));
+        }
+    }
+}
+
+#[test]
+fn repeat_a_restoration_slowly_while_the_successor_has_no_room() {
+    let (mut cluster, reference) = Cluster::new(&Config::default());
+    cluster.restart_host(&Config { max_sessions: 1, ..Config::default() });
+    cluster.obtain_reference(CALLEE, HOST);
+    cluster.start_call(reference, OutgoingCall::default());
+    cluster.run_for(10 * SECOND);
+    let Counters { handshakes_completed, .. } = cluster.endpoints[CALLER].statistics().counters;
+    assert!((2..=21).contains(&handshakes_completed), "{handshakes_completed} handshakes in 10 s");
+    assert_eq!(cluster.get_state(CALLER, reference), ReferenceState::Restoring);
+}
+
+#[test]
+fn forget_a_restoration_whose_references_and_revokers_are_released() {
+    let (mut cluster, reference) = Cluster::new(&Config::default());
+    let revoker = cluster.endpoints[CALLER].create_revoker();
+    cluster.give_reference(&Gift { revokers: vec![revoker], ..reference.into() });
+    cluster.rejected = Some(HOST);
+    cluster.run_for(80 * SECOND);
+    assert_eq!(cluster.get_state(CALLER, reference), ReferenceState::Restoring);
+    cluster.endpoints[CALLER].reference(reference).release();
+    cluster.endpoints[CALLER].release_revoker(revoker);
+    cluster.run_for(60 * SECOND);
+    let statistics = Statistics { counters: Counters::default(), ..cluster.endpoints[CALLER].statistics() };
+    assert_eq!((statistics, cluster.endpoints[CALLER].0.tables.restorations.entries.len()), (Statistics::default(), 0));
+}
+
+#[test]
+fn send_the_waiting_calls_to_a_host_that_was_only_cut_off() {
+    let (mut cluster, reference) = Cluster::new(&Config::default());
+    cluster.rejected = Some(HOST);
+    cluster.start_call(reference, create_call(vec![1]));
+    cluster.run_for(3 * SECOND);
+    let waiting = cluster.start_call(reference, create_call(vec![2]));
+    assert_eq!(cluster.get_state(CALLER, reference), ReferenceState::Restoring);
+    cluster.rejected = None;
+    cluster.run_for(3 * SECOND);
+    let payloads = cluster.answer_requests(HOST).into_iter().flat_map(|request| request.message.payload);
+    assert_eq!((payloads.collect(), cluster.find_outcome(waiting)), (vec![1, 2], Some(Ok(()))));
+    assert_eq!(cluster.get_state(CALLER, reference), ReferenceState::Healthy);
+}
+
+#[test]
+fn confirm_a_revocation_only_once_a_write_has_succeeded() {
+    let (mut cluster, reference) = Cluster::new(&Config::default());
+    let revoker = cluster.endpoints[CALLER].create_revoker();
+    let gift = cluster.give_reference(&Gift { revokers: vec![revoker], ..reference.into() });
+    cluster.cut = Some([CALLEE, HOST]);
+    cluster.endpoints[CALLER].revoke(revoker);
+    assert!(!cluster.is_revocation_confirmed());
+    cluster.write_state(false);
+    assert!(!cluster.is_revocation_confirmed());
+    cluster.write_state(true);
+    assert!(cluster.is_revocation_confirmed());
+    cluster.cut = None;
+    cluster.restart_host(&Config::default());
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.get_state(CALLEE, gift), ReferenceState::Broken(ReferenceError::Revoked));
+}
+
+#[test]
+fn revoke_a_reference_whose_object_is_loading() {
+    let (mut cluster, reference) = Cluster::new(&Config::default());
+    let revoker = cluster.endpoints[CALLER].create_revoker();
+    let gift = cluster.give_reference(&Gift { revokers: vec![revoker], ..reference.into() });
+    cluster.restart_host(&Config::default());
+    cluster.run_for(15 * SECOND);
+    cluster.endpoints[CALLEE].reference(gift).start_call(OutgoingCall::default()).unwrap();
+    cluster.endpoints[CALLER].revoke(revoker);
+    cluster.run_for(SECOND);
+    cluster.write_state(true);
+    assert!(cluster.is_revocation_confirmed());
+    assert_eq!(cluster.finish_loads(), 2);
+    assert_eq!(cluster.get_state(CALLEE, gift), ReferenceState::Broken(ReferenceError::Revoked));
+    assert!(cluster.take_request(HOST).is_none());
+}
+
+#[test]
+fn renew_more_tokens_than_one_step_holds_and_restore_them_under_their_giver() {
+    let config = Config { restore_token_lifetime: 40 * SECOND, ..Config::default() };
+    let (mut cluster, reference) = Cluster::new(&config);
+    let gifts = Vec::from_iter((0..200).map(|_| cluster.give_reference(&reference.into())));
+    cluster.run_for(100 * SECOND);
+    cluster.restart_host(&config);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.finish_loads(), 201);
+    assert!(gifts.into_iter().all(|gift| cluster.get_state(CALLEE, gift) == ReferenceState::Healthy));
+    let giver = cluster.endpoints[CALLER].0.tables.node.id;
+    let (_, session) = cluster.endpoints[HOST].0.sessions.find_live(giver).next().unwrap();
+    assert_eq!(session.peer.quota().unwrap().usage(Resource::References), 201);
+}
+
+#[test]
+fn request_no_load_for_the_token_of_another_holder() {
+    let (mut cluster, reference) = Cluster::new(&Config::default());
+    let gift = cluster.give_reference(&reference.into());
+    let stolen = cluster.endpoints[CALLER].0.tables.references[reference].token.as_ref().unwrap().bytes.clone();
+    cluster.endpoints[CALLEE].0.tables.references[gift].token.as_mut().unwrap().bytes = stolen;
+    cluster.restart_host(&Config::default());
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.finish_loads(), 1);
+    assert_eq!(cluster.get_state(CALLEE, gift), ReferenceState::Broken(ReferenceError::RestoreRefused));
+}
+
+#[test]
+fn fail_an_unsent_gift_behind_a_call_that_the_predecessor_has_dropped() {
+    let (mut cluster, reference) = Cluster::new(&Config::default());
+    let call = cluster.start_call(reference, OutgoingCall::default());
+    cluster.endpoints[CALLER].call(call).mark_awaited();
+    let request = cluster.take_request(HOST).unwrap();
+    let gift = cluster.endpoints[CALLER].0.tables.fence_gift(reference.into());
+    cluster.endpoints[HOST].request(request.id).finish(Err(RequestError::UnknownMethod));
+    cluster.run_for(SECOND);
+    cluster.restart_host(&Config::default());
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.finish_loads(), 1);
+    assert!(matches!(cluster.endpoints[CALLER].0.tables.poll_gift(&gift), Poll::Ready(Err(ReferenceError::CallDropped))));
+    let later = cluster.give_reference(&reference.into());
+    assert_eq!(cluster.get_state(CALLEE, later), ReferenceState::Healthy);
+}
