@@ -51,6 +51,8 @@ pub struct Statistics {
     pub outgoing_transfer_bytes: usize,
     /// Bytes of incoming streams and large messages that count against the transfer scheduler's limit.
     pub incoming_transfer_bytes: usize,
+    /// References of this node that wait for the restart of their host.
+    pub restoring_reference_count: usize,
 }
 
 /// Totals since a node started.
@@ -108,6 +110,10 @@ pub struct Counters {
     pub replies_discarded: u64,
     /// Partial arguments and results that were discarded to free memory, and requested again.
     pub payloads_preempted: u64,
+    /// Restore tokens accepted as a host.
+    pub tokens_accepted: u64,
+    /// Restore tokens refused as a host, in established sessions.
+    pub tokens_refused: u64,
     /// Where the time of this node's calls, handoffs and streams went.
     pub timings: TimingTotals,
 }

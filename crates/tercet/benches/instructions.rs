@@ -153,7 +153,8 @@ fn main() -> Result<()> {
         let change = measured as f64 / stored as f64 - 1.0;
         println!("{kind}: {measured} instructions, {:+.1}% from {stored}; runs: {runs:?}", 100.0 * change);
         if kind == "handoff" {
-            let runs = (0..RUN_COUNT).map(|_| count_instructions("persistent-handoff", count)).collect::<Result<Vec<_>>>()?;
+            let runs =
+                (0..RUN_COUNT).map(|_| count_instructions("persistent-handoff", count)).collect::<Result<Vec<_>>>()?;
             let overhead = runs.iter().copied().fold(u64::MAX, u64::min) as f64 / measured as f64 - 1.0;
             println!("persistent-handoff: {:+.1}% from handoff; runs: {runs:?}", 100.0 * overhead);
             ensure!(overhead <= MAX_PERSISTENCE_OVERHEAD, "the overhead exceeds {MAX_PERSISTENCE_OVERHEAD}");

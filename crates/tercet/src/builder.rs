@@ -162,7 +162,7 @@ impl NodeBuilder {
     /// address after a restart.
     ///
     /// The directory is created if it is missing, and keeps only revocations and evictions. One node at a time can use it:
-    /// [`start`](Self::start) waits up to [`Config::shutdown_timeout`] until the previous node's persistent objects are
+    /// [`start`](Self::start) waits up to twice [`Config::shutdown_timeout`] until the previous node's persistent objects are
     /// dropped, or its process has ended. With an empty or copied directory, earlier references cannot be restored.
     pub fn state_directory(self, path: impl Into<PathBuf>) -> Self {
         Self { state_directory: Some(path.into()), ..self }

@@ -3,8 +3,9 @@
 use std::any::Any;
 use std::borrow::Cow;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tercet_proto::{ObjectOptions, Request, RequestId, Time};
@@ -12,16 +13,35 @@ use tercet_proto::{ObjectOptions, Request, RequestId, Time};
 use crate::builtin::defer_handler;
 use crate::context::CallLifetime;
 use crate::payload::{Encoded, Received};
+use crate::persistence::Claim;
 use crate::summary::{DESCRIBE_METHOD, InterfaceSummary};
 use crate::telemetry::Observation;
 use crate::{AdministrationRef, CallInfo, Context, Metadata, Node, NodeId, Reference, Remote, RequestError};
 
 pub(crate) type HandlerResult = Result<Encoded, RequestError>;
 pub(crate) type HandlerFuture = Pin<Box<dyn Future<Output = HandlerResult> + Send>>;
-/// Selects the method and decodes its arguments. The method does not start until the handler is polled.
-type Dispatch = dyn Fn(IncomingCall<'_>) -> Result<Handler, RequestError> + Send + Sync;
+/// The keys of a persistent object.
+type Claims = OnceLock<Box<Mutex<Vec<Claim>>>>;
 
-pub(crate) struct HostedObject<D: ?Sized = Dispatch> {
+pub(crate) trait Dispatch: Send + Sync {
+    /// Selects the method and decodes its arguments. The method does not start until the handler is polled.
+    fn select_handler(&self, call: IncomingCall<'_>) -> Result<Handler, RequestError>;
+
+    fn get_claims(&self) -> &Claims;
+}
+
+/// The function owns the application's object, and is dropped first.
+impl<F: Fn(IncomingCall<'_>) -> Result<Handler, RequestError> + Send + Sync> Dispatch for (F, Claims) {
+    fn select_handler(&self, call: IncomingCall<'_>) -> Result<Handler, RequestError> {
+        self.0(call)
+    }
+
+    fn get_claims(&self) -> &Claims {
+        &self.1
+    }
+}
+
+pub(crate) struct HostedObject<D: ?Sized = dyn Dispatch> {
     summary: InterfaceSummary,
     /// Another executor runs the methods, so their handlers hold no lock.
     pub defers_start: bool,
@@ -66,9 +86,9 @@ impl HostedObject {
             let context =
                 IncomingCall { arguments: Received::default(), metadata, lifetime: &mut *call.lifetime, ..call };
             let context = context.into_context();
-            return Ok(defer_handler(&**executor, context, names, (self.dispatch)(call)?));
+            return Ok(defer_handler(&**executor, context, names, self.dispatch.select_handler(call)?));
         }
-        (self.dispatch)(call)
+        self.dispatch.select_handler(call)
     }
 
     pub(crate) fn create_options(&self) -> ObjectOptions {
@@ -76,16 +96,9 @@ impl HostedObject {
         ObjectOptions { serves_during_drain, defers_start: self.defers_start, interface: self.summary.abbreviate() }
     }
 
-    /// Returns an object that behaves like this one, and drops `guard` after it.
-    pub(crate) fn attach_guard(self: Arc<Self>, guard: impl Send + Sync + 'static) -> Arc<Self> {
-        let (summary, defers_start, parts) =
-            (InterfaceSummary(self.summary.0.clone()), self.defers_start, (self, guard));
-        let dispatch = move |call: IncomingCall<'_>| {
-            // The closure owns the whole tuple, whose fields are dropped in order.
-            let parts = &parts;
-            (parts.0.dispatch)(call)
-        };
-        Arc::new(HostedObject { summary, defers_start, dispatch })
+    /// Keeps `claim` until the application's object has been dropped.
+    pub(crate) fn attach_claim(&self, claim: Claim) {
+        self.dispatch.get_claims().get_or_init(Box::default).lock().push(claim);
     }
 
     pub(crate) fn interface_name(&self) -> &str {
@@ -108,8 +121,11 @@ pub(crate) fn create_object(
     defers_start: bool,
     dispatch: impl Fn(IncomingCall<'_>) -> Result<Handler, RequestError> + Send + Sync + 'static,
 ) -> Reference {
-    let hosted: Arc<HostedObject> =
-        Arc::new(HostedObject { summary: InterfaceSummary(summary), defers_start, dispatch });
+    let hosted: Arc<HostedObject> = Arc::new(HostedObject {
+        summary: InterfaceSummary(summary),
+        defers_start,
+        dispatch: (dispatch, Claims::new()),
+    });
     let options = hosted.create_options();
     let id = node.shared().update(|state| {
         let (key, id) = state.endpoint.create_object(options);

@@ -111,7 +111,7 @@ impl StateDirectory for OpenDirectory {
     }
 
     /// It writes in two parts, so that a kill or an error can leave the first.
-    fn append(&self, bytes: Vec<u8>) -> BoxFuture<io::Result<()>> {
+    fn append(&self, bytes: Vec<u8>, header: Vec<u8>) -> BoxFuture<io::Result<()>> {
         let handle = self.0.clone();
         Box::pin(async move {
             let first_length = handle.disk.lock().random.draw_integer(0..=bytes.len());
@@ -119,7 +119,10 @@ impl StateDirectory for OpenDirectory {
                 handle.inject_error()?;
                 handle.access_directory(|directory| directory.cached.get_or_insert_default().extend(part)).await?;
             }
-            handle.sync_file().await
+            handle.sync_file().await?;
+            handle.inject_error()?;
+            let write_header = |file: &mut Vec<u8>| file[..header.len()].copy_from_slice(&header);
+            handle.access_directory(|directory| write_header(directory.cached.get_or_insert_default())).await
         })
     }
 

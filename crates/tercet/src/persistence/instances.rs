@@ -35,7 +35,7 @@ enum Stage {
 
 /// A load's or an instance's right to its key. It also keeps the state directory locked, so that no successor starts a call
 /// while a handler of this instance runs.
-pub(super) struct Claim {
+pub(crate) struct Claim {
     instances: Arc<Instances>,
     key: ObjectKey,
     released: Arc<CancellationToken>,
@@ -79,9 +79,9 @@ impl Instances {
         claim.is_load
     }
 
-    /// Makes `inner` the instance of the claim's key, unless the key has one. Returns a new reference to that instance.
-    pub fn install(&self, node: &Node, claim: Claim, inner: Arc<HostedObject>) -> Result<Reference, ReferenceError> {
-        let reference = self.try_install(node, claim, inner)?;
+    /// Makes `hosted` the instance of the claim's key, unless the key has one. Returns a new reference to that instance.
+    pub fn install(&self, node: &Node, claim: Claim, hosted: Arc<HostedObject>) -> Result<Reference, ReferenceError> {
+        let reference = self.try_install(node, claim, hosted)?;
         Ok(reference.expect("only the claim of a load can be stale"))
     }
 
@@ -90,10 +90,10 @@ impl Instances {
         &self,
         node: &Node,
         claim: Claim,
-        inner: Arc<HostedObject>,
+        hosted: Arc<HostedObject>,
     ) -> Result<Option<Reference>, ReferenceError> {
         let (key, released, is_load) = (claim.key.clone(), claim.released.clone(), claim.is_load);
-        let (hosted, mut kept) = (inner.attach_guard(claim), None);
+        let (mut claim, mut kept) = (Some(claim), None);
         let id = node.shared().update(|state| {
             let mut entries = self.0.lock();
             if let Some(id) = entries.get_mut(&key).and_then(|entry| entry.reopen_object(state, &key, &mut kept)) {
@@ -102,6 +102,7 @@ impl Instances {
             if is_load && entries.get(&key).is_none_or(|entry| !Arc::ptr_eq(&entry.released, &released)) {
                 return None;
             }
+            claim.take().into_iter().for_each(|claim| hosted.attach_claim(claim));
             let stage = Stage::Loaded { hosted: Arc::downgrade(&hosted), object: WeakObject::default() };
             let entry = entries.entry(key.clone()).insert_entry(Entry { released, stage }).into_mut();
             entry.reopen_object(state, &key, &mut kept)

@@ -59,7 +59,10 @@ impl Persistence {
     async fn write_changes(&self, shared: &Arc<Shared>, directory: &dyn StateDirectory) -> bool {
         let Some(mut write) = self.state.poll_write(shared.runtime.now()) else { return true };
         let (bytes, sequence) = (std::mem::take(&mut write.bytes), write.sequence);
-        let result = if write.is_replacement { directory.replace(bytes) } else { directory.append(bytes) }.await;
+        let result = match write.header.take() {
+            Some(header) => directory.append(bytes, header).await,
+            None => directory.replace(bytes).await,
+        };
         let is_durable = result.is_ok();
         if let Err(error) = &result {
             shared.write_log(

@@ -14,6 +14,7 @@ use tercet_proto::StoredState;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::instances::Claim;
 use self::instances::Instances;
 pub(crate) use self::loader::{ObjectLoader, restore_reference};
 use self::log_task::LogStatus;
@@ -135,7 +136,8 @@ impl Persistence {
         config: &Config,
         loader: Option<ObjectLoader>,
     ) -> io::Result<Self> {
-        let directory: Arc<dyn StateDirectory> = lock_directory(runtime, path, config.shutdown_timeout).await?.into();
+        let directory: Arc<dyn StateDirectory> =
+            lock_directory(runtime, path, 2 * config.shutdown_timeout).await?.into();
         let (file, entropy) = (directory.read().await?, runtime.platform.create_entropy());
         let state = StoredState::open(file.as_deref(), &directory.get_identity(), key, config, entropy)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
@@ -171,7 +173,7 @@ impl Persistence {
     }
 }
 
-/// Waits for a predecessor that is still shutting down.
+/// Waits for a predecessor that is still shutting down, which can take longer than its timeout.
 async fn lock_directory(runtime: &Executor, path: &Path, timeout: Duration) -> io::Result<Box<dyn StateDirectory>> {
     let deadline = runtime.now() + timeout;
     loop {
@@ -182,7 +184,7 @@ async fn lock_directory(runtime: &Executor, path: &Path, timeout: Duration) -> i
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 return Err(io::Error::new(
                     error.kind(),
-                    format!("{error}, still after shutdown_timeout = {timeout:?}"),
+                    format!("{error}, still after {timeout:?}, which is twice shutdown_timeout"),
                 ));
             }
             result => return result,

@@ -59,7 +59,7 @@ async fn unusable_directory_names_the_cause_and_keeps_its_file() {
     create_builder(path).start().await.unwrap().shutdown().await;
     let valid = std::fs::read(&state_path).unwrap();
     let cases = [
-        (&valid[..valid.len() - 1], "the block at byte 14 is invalid"),
+        (&valid[..valid.len() - 1], "altered or truncated from byte 38 on"),
         (b"", "is no state file"),
         (b"tercet-state2\n", "format version \"2\""),
     ];

@@ -349,6 +349,7 @@ impl Endpoint {
         let (mut statistics, tables) = (self.0.transport.statistics(), &self.0.tables);
         statistics.object_count = if tables.outbox.partition == 0 { tables.node.objects.len() } else { 0 };
         statistics.held_reference_count = tables.references.len();
+        statistics.restoring_reference_count = tables.restorations.reference_count;
         statistics.outgoing_call_count = tables.calls.iter().len();
         statistics.stream_count = tables.streams.len();
         statistics.certificate_record_count = tables.revokers.entries.len();

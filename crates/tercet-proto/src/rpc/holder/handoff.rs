@@ -231,6 +231,7 @@ impl Tables {
     fn replace_state(&mut self, id: ReferenceId, state: State) {
         self.end_speculation(id);
         let reference = &mut self.references[id];
+        self.restorations.reference_count -= usize::from(std::mem::take(&mut reference.is_restoring));
         self.holder_timers.disarm(&mut reference.timer, HolderTimer::Reference(id));
         if let Some((giver, number)) = std::mem::take(&mut reference.handoff).placeholder {
             self.outbox.push(Task::Import(giver, ImportMessage::RemovePlaceholder(number)));

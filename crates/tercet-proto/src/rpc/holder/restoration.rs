@@ -64,6 +64,8 @@ pub(in crate::rpc) struct Restorations {
     /// The restorations between two handshakes, by the numbers of their timers.
     waiting: BTreeMap<u64, HostGeneration>,
     timer_count: u64,
+    /// The references with `is_restoring`.
+    pub reference_count: usize,
 }
 
 /// What this partition has held of one process of a host. One handshake at a time serves all of it.
@@ -104,6 +106,8 @@ impl Tables {
     /// Makes the calls and gifts of a restorable reference wait for its host, or lets them continue.
     pub fn set_restoring(&mut self, id: ReferenceId, is_restoring: bool) {
         if std::mem::replace(&mut self.references[id].is_restoring, is_restoring) != is_restoring {
+            let count = &mut self.restorations.reference_count;
+            *count = if is_restoring { *count + 1 } else { *count - 1 };
             self.outbox.emit(Event::ReferenceChanged(id));
             self.outbox.schedule_reference(id);
         }
@@ -146,7 +150,9 @@ impl Tables {
             let (references, revokers) = Default::default();
             let (credential, quota, cause) = (credential.clone(), quota.cloned(), cause.clone());
             let started_at = match cause {
-                ReferenceError::Session(SessionError::LeaseExpired { lease_duration, .. }) => self.now.saturating_sub(lease_duration),
+                ReferenceError::Session(SessionError::LeaseExpired { lease_duration, .. }) => {
+                    self.now.saturating_sub(lease_duration)
+                }
                 _ => self.now,
             };
             Restoration { credential, references, revokers, quota, cause, started_at }

@@ -1,8 +1,7 @@
 //! Takes arbitrary bytes past the checksums and the cipher, which a fuzzer would not pass by itself.
 
-use super::state_file::{Contents, Record, encode_block};
+use super::state_file::{Contents, Record};
 use super::{StoredState, TokenClaims};
-use crate::crypto::Tag;
 use crate::wire::Wire;
 use crate::{Config, Entropy, NodeKey, Time};
 
@@ -12,9 +11,8 @@ pub fn open_state(mut records: &[u8], suffix: &[u8], claims: &[u8]) {
     let (key, config) = (NodeKey::from_bytes([1; 32]), Config { max_logged_revocations: 4, ..Config::default() });
     let open = |file: &[u8]| StoredState::open(Some(file), &[], &key, &config, Entropy::from_seed([2; 32]));
     _ = open(suffix);
-    let mut checksum = Tag::default();
-    let mut file = Contents::default().encode_file(&mut checksum);
-    encode_block(std::iter::from_fn(|| Record::decode(&mut records).ok()), &mut checksum, &mut file);
+    let (mut file, mut end) = Contents::default().encode_file();
+    file.extend(end.append_block(std::iter::from_fn(|| Record::decode(&mut records).ok())));
     let Ok(state) = open(&[&file, suffix].concat()) else { return };
     assert!(state.keys.open_token(key.id(), claims).is_none());
     if let Ok(claims) = TokenClaims::decode(&mut &*claims) {
@@ -22,6 +20,6 @@ pub fn open_state(mut records: &[u8], suffix: &[u8], claims: &[u8]) {
         crate::memory::Quota::new(&config).open_path(&claims.quota);
     }
     let rewritten = state.poll_write(Time::ZERO).expect("a start replaces the file").bytes;
-    let (contents, is_torn) = Contents::decode_file(&rewritten, config.max_logged_revocations).expect("the file is valid");
-    assert!(!is_torn && contents.encode_file(&mut checksum) == rewritten);
+    let contents = Contents::decode_file(&rewritten, config.max_logged_revocations).expect("the file is valid");
+    assert_eq!(contents.encode_file().0, rewritten);
 }

@@ -19,12 +19,12 @@ pub use self::key::{ObjectKey, ObjectKeyError};
 pub(super) use self::log::RevokerName;
 use self::log::{Entry, Stamp};
 pub use self::state_file::StateFileError;
-use self::state_file::{Contents, Record, encode_block};
+use self::state_file::{Contents, FileEnd, Record};
 use self::token::StateKeys;
 pub(super) use self::token::{MAX_TOKEN_BYTES, TokenClaims, TokenPeriod};
 use super::node::{GroupMembers, RevocationGroup, Rights, lock};
 use super::partition::Revocation;
-use crate::crypto::{Secret, Tag};
+use crate::crypto::Secret;
 use crate::{Config, Entropy, NodeId, NodeKey, ReferenceError, SessionError, Time, log_line};
 
 /// The time since the Unix epoch.
@@ -53,8 +53,8 @@ struct Log {
     unwritten: Vec<Record<'static>>,
     /// The revocations that the next write confirms.
     waiters: Vec<Arc<Revocation>>,
-    /// The file's records and last checksum. Absent if the next write must replace the file.
-    file: Option<(usize, Tag)>,
+    /// Absent if the next write must replace the file.
+    file: Option<FileEnd>,
     /// The revokers of restored references.
     groups: BTreeMap<RevokerName, Weak<RevocationGroup>>,
     /// The number of groups after their last purge.
@@ -66,8 +66,9 @@ struct Log {
 pub struct StateWrite {
     /// The bytes to write. The driver may take them.
     pub bytes: Vec<u8>,
-    /// Whether they atomically replace the file. Otherwise they are appended.
-    pub is_replacement: bool,
+    /// If present, `bytes` are appended, and once they are durable this overwrites the start of the file. Otherwise they
+    /// atomically replace the file.
+    pub header: Option<Vec<u8>>,
     /// It covers the evictions whose [`StoredState::record_eviction`] has returned at most this.
     pub sequence: u64,
     pub(super) waiters: Vec<Arc<Revocation>>,
@@ -85,25 +86,15 @@ impl StoredState {
         mut entropy: Entropy,
     ) -> Result<Self, StateFileError> {
         let max_entry_count = config.max_logged_revocations;
-        let (mut contents, is_torn) = match file.map(|file| Contents::decode_file(file, max_entry_count)).transpose()? {
-            Some(decoded) if decoded.0.directory_identity == directory_identity => decoded,
-            decoded => {
-                if decoded.is_some() {
-                    log_line!(WARN, "the state directory is a copy, so no earlier reference can be restored");
-                }
-                let (state_id, directory_identity) = (entropy.generate_bytes(), directory_identity.to_vec());
-                (Contents { state_id, directory_identity, ..Contents::default() }, false)
-            }
-        };
-        contents.generation = contents.generation.saturating_add(1);
-        // The block may have been confirmed, and damaged later.
-        if is_torn {
-            log_line!(
-                WARN,
-                "the last block of the state directory is invalid, so no earlier reference can be restored"
-            );
-            contents.evictions.horizon = Stamp { generation: contents.generation, sequence: 0 };
+        let mut contents = file.map(|file| Contents::decode_file(file, max_entry_count)).transpose()?;
+        if contents.take_if(|contents| contents.directory_identity != directory_identity).is_some() {
+            log_line!(WARN, "the state directory is a copy, so no earlier reference can be restored");
         }
+        let mut contents = contents.unwrap_or_else(|| {
+            let (state_id, directory_identity) = (entropy.generate_bytes(), directory_identity.to_vec());
+            Contents { state_id, directory_identity, ..Contents::default() }
+        });
+        contents.generation = contents.generation.saturating_add(1);
         let keys = StateKeys::new(key, contents.state_id);
         let log = Mutex::new(Log { wall_origin: contents.high_water_mark, contents, ..Log::default() });
         Ok(Self { keys, token_lifetime: config.restore_token_lifetime, max_entry_count, log })
@@ -129,20 +120,21 @@ impl StoredState {
     pub fn poll_write(&self, now: Time) -> Option<StateWrite> {
         let log = &mut *lock(&self.log);
         let max_record_count = 2 * log.contents.count_entries() + MIN_OBSOLETE_RECORDS;
-        log.file.take_if(|(record_count, _)| *record_count + log.unwritten.len() > max_record_count);
+        log.file.take_if(|file| file.record_count + log.unwritten.len() > max_record_count);
         if log.file.is_some() && log.unwritten.is_empty() {
             return None;
         }
         log.contents.high_water_mark = log.to_wall_time(now);
-        let (records, mut bytes, is_replacement) = (std::mem::take(&mut log.unwritten), Vec::new(), log.file.is_none());
-        if let Some((record_count, checksum)) = &mut log.file {
-            *record_count += records.len() + 1;
-            let mark = Record::HighWaterMark(log.contents.high_water_mark);
-            encode_block(records.into_iter().chain([mark]), checksum, &mut bytes);
+        let records = std::mem::take(&mut log.unwritten).into_iter();
+        let (bytes, header) = if let Some(file) = &mut log.file {
+            let block = file.append_block(records.chain([Record::HighWaterMark(log.contents.high_water_mark)]));
+            (block, Some(file.encode_header()))
         } else {
-            bytes = log.contents.encode_file(&mut log.file.insert((log.contents.count_entries(), Tag::default())).1);
-        }
-        Some(StateWrite { bytes, is_replacement, sequence: log.sequence, waiters: std::mem::take(&mut log.waiters) })
+            let (bytes, file) = log.contents.encode_file();
+            log.file = Some(file);
+            (bytes, None)
+        };
+        Some(StateWrite { bytes, header, sequence: log.sequence, waiters: std::mem::take(&mut log.waiters) })
     }
 
     /// The end of the file is unknown after a failed write, so the next one replaces it.

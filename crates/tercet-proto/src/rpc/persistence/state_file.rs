@@ -1,7 +1,7 @@
 //! The stored format of a state directory's one file. `docs/persistence.md` describes it.
 //!
-//! It has a line with its version, and then blocks of records. The first block replaces the file atomically, and the others
-//! are appended.
+//! It has a header and then blocks of records. The first block replaces the file atomically, and the others are appended.
+//! The header's committed length rises once a block is durable, which tells an interrupted append from damage.
 
 use super::WallTime;
 use super::log::{Entry, EntryTable, RevokerName, Stamp};
@@ -23,17 +23,17 @@ pub enum StateFileError {
     /// A later release wrote the file.
     #[error("its file `state` has format version {0:?}, but this release reads only version {FORMAT_VERSION}")]
     UnknownVersion(String),
-    /// A block has a wrong checksum or an invalid record.
-    #[error("its file `state` is damaged: the block at byte {offset} is invalid")]
+    /// The header or a committed block is altered, incomplete or missing.
+    #[error("its file `state` is damaged: it is altered or truncated from byte {offset} on")]
     Damaged {
-        /// The start of the block.
+        /// The start of that part.
         offset: usize,
     },
 }
 
 define_wire_enum! {
     pub(super) enum Record<'a> {
-        0 => Header { state_id: Tag, directory_identity: &'a [u8], generation: u64 },
+        0 => Identity { state_id: Tag, directory_identity: &'a [u8], generation: u64 },
         1 => Horizons { revocations: Stamp, evictions: Stamp },
         /// The wall clock is never taken to be earlier.
         2 => HighWaterMark(time: WallTime),
@@ -55,31 +55,30 @@ pub(super) struct Contents {
 }
 
 impl Contents {
-    /// Also returns whether the last block is invalid, as an interrupted append leaves it.
-    pub fn decode_file(file: &[u8], max_entry_count: usize) -> Result<(Self, bool), StateFileError> {
-        let mut input = strip_version_line(file)?;
-        let (mut contents, mut checksum, first_offset) = (Self::default(), Tag::default(), file.len() - input.len());
+    /// Ignores an invalid block beyond the committed length, which no process has confirmed.
+    pub fn decode_file(file: &[u8], max_entry_count: usize) -> Result<Self, StateFileError> {
+        let mut input = file;
+        let committed_length = split_header(&mut input)?;
+        let (mut contents, mut checksum) = (Self::default(), Tag::default());
         loop {
             let offset = file.len() - input.len();
-            let is_zeroed = |rest: &[u8]| rest.iter().all(|&byte| byte == 0);
-            let mut records = match split_block(&mut input, &mut checksum) {
-                Some(records) => records,
-                None if offset > first_offset && is_zeroed(input) => return Ok((contents, true)),
-                None => return Err(StateFileError::Damaged { offset }),
+            let Some(mut records) = split_block(&mut input, &mut checksum) else {
+                return if committed_length <= offset as u64 {
+                    Ok(contents)
+                } else {
+                    Err(StateFileError::Damaged { offset })
+                };
             };
             while !records.is_empty() {
                 let record = Record::decode(&mut records).map_err(|_| StateFileError::Damaged { offset })?;
                 contents.apply_record(&record, max_entry_count);
-            }
-            if input.is_empty() {
-                return Ok((contents, false));
             }
         }
     }
 
     pub fn apply_record(&mut self, record: &Record, max_entry_count: usize) {
         match *record {
-            Record::Header { state_id, directory_identity, generation } => {
+            Record::Identity { state_id, directory_identity, generation } => {
                 (self.state_id, self.generation) = (state_id, generation);
                 self.directory_identity = directory_identity.to_vec();
             }
@@ -97,38 +96,67 @@ impl Contents {
         self.revocations.len() + self.evictions.len()
     }
 
-    /// Returns a file of one block, and sets `checksum` to that block's.
-    pub fn encode_file(&self, checksum: &mut Tag) -> Vec<u8> {
+    /// Returns a file of one block.
+    pub fn encode_file(&self) -> (Vec<u8>, FileEnd) {
         let Self { state_id, ref directory_identity, generation, high_water_mark, ref revocations, ref evictions } =
             *self;
         let summary = [
-            Record::Header { state_id, directory_identity, generation },
+            Record::Identity { state_id, directory_identity, generation },
             Record::Horizons { revocations: revocations.horizon, evictions: evictions.horizon },
             Record::HighWaterMark(high_water_mark),
         ];
         let revocations = revocations.iter().map(|(revoker, entry)| Record::Revocation { revoker, entry });
         let evictions = evictions.iter().map(|(peer, entry)| Record::Eviction { peer, entry });
-        let mut file = format!("{FORMAT_NAME}{FORMAT_VERSION}\n").into_bytes();
-        *checksum = Tag::default();
-        encode_block(summary.into_iter().chain(revocations).chain(evictions), checksum, &mut file);
-        file
+        let mut end = FileEnd { length: encode_header(0).len(), ..FileEnd::default() };
+        let block = end.append_block(summary.into_iter().chain(revocations).chain(evictions));
+        ([end.encode_header(), block].concat(), end)
     }
 }
 
-/// Replaces `checksum`, that of the previous block, with this one's.
-pub(super) fn encode_block<'a>(records: impl Iterator<Item = Record<'a>>, checksum: &mut Tag, output: &mut Vec<u8>) {
-    let start = output.len() + LENGTH_BYTES;
-    output.resize(start, 0);
-    records.for_each(|record| record.encode(output));
-    let length = (output.len() - start) as u64;
-    output[start - LENGTH_BYTES..start].copy_from_slice(&length.to_be_bytes());
-    *checksum = compute_checksum(checksum, &output[start..]);
-    output.extend(*checksum);
+/// What the next block of a file depends on.
+#[derive(Default)]
+pub(super) struct FileEnd {
+    pub record_count: usize,
+    length: usize,
+    checksum: Tag,
 }
 
-/// Returns the records of a valid block. Advances `input` past an invalid one too.
+impl FileEnd {
+    /// Returns the bytes of the block.
+    pub fn append_block<'a>(&mut self, records: impl Iterator<Item = Record<'a>>) -> Vec<u8> {
+        let mut block = vec![0; LENGTH_BYTES];
+        self.record_count += records.map(|record| record.encode(&mut block)).fold(0, |count, ()| count + 1);
+        let (length, records) = block.split_at_mut(LENGTH_BYTES);
+        length.copy_from_slice(&(records.len() as u64).to_be_bytes());
+        self.checksum = compute_checksum(&self.checksum, records);
+        block.extend(self.checksum);
+        self.length += block.len();
+        block
+    }
+
+    /// Returns the header that commits all blocks.
+    pub fn encode_header(&self) -> Vec<u8> {
+        encode_header(self.length as u64)
+    }
+}
+
+fn encode_header(committed_length: u64) -> Vec<u8> {
+    let mut header = format!("{FORMAT_NAME}{FORMAT_VERSION}\n").into_bytes();
+    header.extend(committed_length.to_be_bytes());
+    header.extend(compute_checksum(&Tag::default(), &header));
+    header
+}
+
+/// Returns the committed length.
+fn split_header(input: &mut &[u8]) -> Result<u64, StateFileError> {
+    let length = strip_version_line(input)?.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes));
+    *input = input.strip_prefix(&encode_header(length)[..]).ok_or(StateFileError::Damaged { offset: 0 })?;
+    Ok(length)
+}
+
+/// Returns the records of a valid block.
 fn split_block<'a>(input: &mut &'a [u8], checksum: &mut Tag) -> Option<&'a [u8]> {
-    let (length, rest) = std::mem::take(input).split_first_chunk()?;
+    let (length, rest) = input.split_first_chunk()?;
     let (records, rest) = rest.split_at_checked(u64::from_be_bytes(*length).try_into().ok()?)?;
     let (stored, rest) = rest.split_first_chunk::<TAG_BYTES>()?;
     (*input, *checksum) = (rest, compute_checksum(checksum, records));

@@ -1,17 +1,25 @@
 use data_encoding::HEXLOWER;
 
 use super::*;
+use crate::Grant;
 use crate::identity::Incarnation;
 use crate::io::SessionKey;
 use crate::memory::Quota;
 use crate::rpc::ids::{RevokerId, SessionAddress};
 use crate::wire::Wire;
-use crate::Grant;
 
 /// Lines of hexadecimal bytes, which every later release must accept: the output of [`create_fixture`] in release 0.4.0.
 const STORED_FIXTURE: &str = include_str!("state-0.4.0.txt");
 const HOUR: Duration = Duration::from_hours(1);
 const START: Duration = Duration::from_secs(1_800_000_000);
+
+impl StateWrite {
+    pub(in crate::rpc) fn apply_to(&self, file: &mut Vec<u8>) {
+        file.truncate(if self.header.is_some() { usize::MAX } else { 0 });
+        file.extend(&self.bytes);
+        self.header.iter().for_each(|header| file[..header.len()].copy_from_slice(header));
+    }
+}
 
 /// A process, and the file that it has written.
 struct Host {
@@ -37,9 +45,7 @@ impl Host {
     }
 
     fn write_changes(&mut self) {
-        let write = self.state.poll_write(Time::ZERO).unwrap();
-        self.file.truncate(if write.is_replacement { 0 } else { usize::MAX });
-        self.file.extend(write.bytes);
+        self.state.poll_write(Time::ZERO).unwrap().apply_to(&mut self.file);
     }
 
     fn revoke(&mut self, number: u64) {
@@ -110,7 +116,8 @@ fn open_the_stored_directory_and_its_tokens() {
     let stored = Vec::from_iter(STORED_FIXTURE.lines().map(|line| HEXLOWER.decode(line.as_bytes()).unwrap()));
     let [file, valid, revoked, also_revoked, evicted, identifier, key, number] = &stored[..] else { panic!() };
     let host = Host::start(Some(file), START + HOUR / 2, &Config::default()).unwrap();
-    let refusals = [(1, revoked), (1, also_revoked), (2, evicted)].map(|(holder, token)| host.find_refusal(holder, token));
+    let refusals =
+        [(1, revoked), (1, also_revoked), (2, evicted)].map(|(holder, token)| host.find_refusal(holder, token));
     assert_eq!(refusals, [REVOKED, REVOKED, EVICTED]);
     let rights = host.admit_token(1, valid).unwrap();
     assert_eq!((rights.expiry - Time::ZERO, rights.list_open_revokers()), (47 * HOUR / 2, Some(vec![name_revoker(1)])));
@@ -173,27 +180,38 @@ fn refuse_only_older_revocable_tokens_beyond_the_limit() {
     lock(&first.state.log).file = None;
     first.write_changes();
     let second = first.restart(START);
-    assert_eq!([plain, oldest, revoked, recent].map(|token| second.find_refusal(1, &token)), [None, REFUSED, REVOKED, None]);
+    assert_eq!(
+        [plain, oldest, revoked, recent].map(|token| second.find_refusal(1, &token)),
+        [None, REFUSED, REVOKED, None]
+    );
 }
 
 #[test]
-fn revive_no_token_by_any_damage_but_the_loss_of_whole_blocks() {
+fn report_any_damage_to_what_is_committed() {
     let mut first = Host::create();
-    let (token, first_length) = (first.issue_token(1, &[2]), first.file.len());
-    first.revoke(1);
-    let second_length = first.file.len();
-    first.revoke(2);
+    (1..3).for_each(|number| first.revoke(number));
     for index in 0..first.file.len() {
-        let (mut flipped, mut zeroed) = (first.file.clone(), first.file.clone());
+        let mut flipped = first.file.clone();
         flipped[index] ^= 0x10;
-        zeroed[index..].fill(0);
-        let truncated = Some(&first.file[..index]).filter(|_| ![first_length, second_length].contains(&index));
-        for file in [&flipped[..], &zeroed].into_iter().chain(truncated) {
-            match Host::start(Some(file), START, &Config::default()) {
-                Ok(host) => assert!(index >= first_length && host.restart(START).find_refusal(1, &token).is_some()),
-                Err(error) => assert!(index < second_length + 8, "an interrupted append fails with: {error}"),
-            }
+        for file in [&flipped[..], &first.file[..index]] {
+            assert!(Host::start(Some(file), START, &Config::default()).is_err(), "index {index}");
         }
+    }
+}
+
+#[test]
+fn lose_nothing_by_an_interrupted_append() {
+    let mut first = Host::create();
+    let tokens = [1, 2, 3].map(|revoker| first.issue_token(1, &[revoker]));
+    first.revoke(1);
+    let committed = first.file.clone();
+    first.revoke(2);
+    let block = &first.file[committed.len()..];
+    for (length, zero_count) in (0..=block.len()).flat_map(|length| [(length, 0), (length, block.len() - length)]) {
+        let file = [&committed, &block[..length], &vec![0; zero_count]].concat();
+        let host = Host::start(Some(&file), START, &Config::default()).unwrap();
+        let expected = [REVOKED, REVOKED.filter(|_| file.ends_with(block)), None];
+        assert_eq!(tokens.each_ref().map(|token| host.find_refusal(1, token)), expected);
     }
 }
 

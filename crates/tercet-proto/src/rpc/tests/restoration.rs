@@ -19,7 +19,8 @@ struct Cluster {
 }
 
 fn open_state(file: Option<&[u8]>, config: &Config, now: Time) -> (Arc<StoredState>, Vec<u8>) {
-    let state = StoredState::open(file, &[], &NodeKey::from_bytes([HOST as u8; 32]), config, Entropy::from_seed([0; 32]));
+    let state =
+        StoredState::open(file, &[], &NodeKey::from_bytes([HOST as u8; 32]), config, Entropy::from_seed([0; 32]));
     let state = Arc::new(state.unwrap());
     let file = state.poll_write(now).unwrap().bytes;
     (state, file)
@@ -46,7 +47,8 @@ impl Cluster {
         self.start_count += 1;
         (self.state, self.file) = open_state(Some(&self.file), config, self.now);
         let (key, addresses) = (NodeKey::from_bytes([HOST as u8; 32]), vec![create_address(HOST).into()]);
-        let mut endpoint = Endpoint::new(key, addresses, config.clone(), [100 + self.start_count; 32], self.now).unwrap();
+        let mut endpoint =
+            Endpoint::new(key, addresses, config.clone(), [100 + self.start_count; 32], self.now).unwrap();
         endpoint.set_stored_state(self.state.clone());
         (self.endpoints[HOST], self.requests[HOST], self.events[HOST]) = (endpoint, VecDeque::new(), Vec::new());
         (self.rejected, self.isolated) = (None, None);
@@ -55,8 +57,7 @@ impl Cluster {
     fn write_state(&mut self, is_durable: bool) {
         let write = self.state.poll_write(self.now).unwrap();
         if is_durable {
-            self.file.truncate(if write.is_replacement { 0 } else { usize::MAX });
-            self.file.extend(&write.bytes);
+            write.apply_to(&mut self.file);
         }
         self.endpoints[HOST].finish_state_write(write, is_durable);
     }
@@ -113,7 +114,9 @@ fn find_a_restarted_host_quickly_and_send_it_little_while_it_is_down() {
             cluster.restart_host(&Config::default());
             let delay = cluster.run_until(Cluster::has_restore_request);
             let rates = ((byte_count - earlier_bytes) / seconds, (dial_count - earlier_dials) as f64 / seconds as f64);
-            let case = format!("closed port: {is_port_closed}, outage: {outage:?}, delay: {delay:?}, bytes and dials a second: {rates:?}");
+            let case = format!(
+                "closed port: {is_port_closed}, outage: {outage:?}, delay: {delay:?}, bytes and dials a second: {rates:?}"
+            );
             assert!(delay <= (SECOND * 5 / 4).max(outage / 50) && rates.0 <= 200 && rates.1 <= 1.0, "{case}");
             assert_eq!((cluster.finish_loads(), cluster.get_state(CALLER, reference)), (1, ReferenceState::Healthy));
         }
@@ -236,7 +239,10 @@ fn fail_an_unsent_gift_behind_a_call_that_the_predecessor_has_dropped() {
     cluster.restart_host(&Config::default());
     cluster.run_for(15 * SECOND);
     assert_eq!(cluster.finish_loads(), 1);
-    assert!(matches!(cluster.endpoints[CALLER].0.tables.poll_gift(&gift), Poll::Ready(Err(ReferenceError::CallDropped))));
+    assert!(matches!(
+        cluster.endpoints[CALLER].0.tables.poll_gift(&gift),
+        Poll::Ready(Err(ReferenceError::CallDropped))
+    ));
     let later = cluster.give_reference(&reference.into());
     assert_eq!(cluster.get_state(CALLEE, later), ReferenceState::Healthy);
 }

@@ -6,7 +6,8 @@ use crate::packet::{self, Ack, ConnectionSignal, SegmentHeader};
 use crate::rpc::certificate::Claims;
 use crate::rpc::certificate_group::{CertificateGroup, Member, Siblings};
 use crate::rpc::frame::{
-    CallUpdate, CredentialFrame, CredentialIdentifier, Frame, IssueHistory, NumberBlock, RedeemFrame, RevokedSerials, encode_with_prefix,
+    CallUpdate, CredentialFrame, CredentialIdentifier, Frame, IssueHistory, NumberBlock, RedeemFrame, RevokedSerials,
+    encode_with_prefix,
 };
 use crate::rpc::ids::{DependencyRelease, Fence, PlaceholderNumber, RevokerId, Serial};
 use crate::rpc::message::{Descriptor, GroupDescriptor};
@@ -240,7 +241,8 @@ fn keep_the_bytes_of_certificate_groups() {
 
 #[test]
 fn keep_the_bytes_of_restoration() {
-    let credential = CredentialFrame { identifier: vec![1], key: [2; 32], fingerprint: [3; 8], generation: 4, lifetime: TIMEOUT };
+    let credential =
+        CredentialFrame { identifier: vec![1], key: [2; 32], fingerprint: [3; 8], generation: 4, lifetime: TIMEOUT };
     let expected = [&[97, 1, 1][..], &[2; 32], &[3; 8], &[4, 0xc0, 0x8d, 0xb7, 1]].concat();
     assert_eq!(ImportFrame::RestoreCredential(Box::new(credential)).encode_to_vec(), expected);
     assert_eq!(ImportFrame::RestoreToken { reference: REFERENCE, token: &[5] }.encode_to_vec(), [98, 0xac, 2, 1, 5]);

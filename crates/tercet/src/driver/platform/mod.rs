@@ -87,7 +87,8 @@ pub trait StateDirectory: Send + Sync {
     fn read(&self) -> BoxFuture<io::Result<Option<Vec<u8>>>>;
 
     /// Durably appends to the file, which [`replace`](Self::replace) has written. A crash or an error can leave any prefix.
-    fn append(&self, bytes: Vec<u8>) -> BoxFuture<io::Result<()>>;
+    /// Then overwrites the start of the file with `header`, which is shorter than a sector, and which a power loss may undo.
+    fn append(&self, bytes: Vec<u8>, header: Vec<u8>) -> BoxFuture<io::Result<()>>;
 
     /// Atomically and durably creates or replaces the file.
     fn replace(&self, bytes: Vec<u8>) -> BoxFuture<io::Result<()>>;

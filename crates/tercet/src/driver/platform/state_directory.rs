@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -87,12 +87,13 @@ impl StateDirectory for LockedDirectory {
         })
     }
 
-    fn append(&self, bytes: Vec<u8>) -> BoxFuture<io::Result<()>> {
+    fn append(&self, bytes: Vec<u8>, header: Vec<u8>) -> BoxFuture<io::Result<()>> {
         self.run_blocking(move |files| {
             let mut state = files.state.lock();
             let file = state.as_mut().ok_or(io::ErrorKind::NotFound)?;
             file.write_all(&bytes)?;
-            file.sync_data()
+            file.sync_data()?;
+            file.write_all_at(&header, 0)
         })
     }
 

@@ -210,6 +210,8 @@ impl Tables {
         }
         let retained_count = self.calls.iter().filter(|call| call.delays_drain && call.is_listed()).count();
         compare_counts("retained calls", self.calls.retained_count, retained_count)?;
+        let restoring_count = self.references.values().filter(|reference| reference.is_restoring).count();
+        compare_counts("restoring references", self.restorations.reference_count, restoring_count)?;
         let pending_count = self.calls.iter().filter(|call| call.is_pending()).count();
         compare_counts("pending calls", self.calls.pending_count, pending_count)
     }

@@ -78,8 +78,12 @@ impl Exports {
             }
             ExportFrame::Restore { reference, token } => {
                 self.claim_holder_number(reference)?;
-                if let Err(error) = self.start_restoration(context, reference, token) {
-                    refuse_reference(context, reference, error, true);
+                match self.start_restoration(context, reference, token) {
+                    Ok(()) => context.link.counters().tokens_accepted += 1,
+                    Err(error) => {
+                        context.link.counters().tokens_refused += 1;
+                        refuse_reference(context, reference, error, true);
+                    }
                 }
             }
             ExportFrame::Issued(history) => {
