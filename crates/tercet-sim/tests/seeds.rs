@@ -26,6 +26,7 @@ fn seeded_batch_passes_and_reaches_rare_outcomes() {
         "confirmed reference: Err Session LeaseExpired",
         "fault: Rejection",
         "fault: Suspend",
+        "gift: FromSource",
         "gift: Unconfirmed",
         "handoff: Err HandoffTimeout",
         "handoff: Err HostRestarted",

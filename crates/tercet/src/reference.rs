@@ -1,10 +1,11 @@
 //! Untyped references.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
-use tercet_proto::{Gift, Prerequisite, RacyLazy, ReferenceHandle, ReferenceId};
+use tercet_proto::{Gift, GiftSource, Prerequisite, RacyLazy, ReferenceHandle, ReferenceId};
 
 use crate::attempt::Attempt;
 use crate::context::CallLifetime;
@@ -75,6 +76,9 @@ struct Handle {
     id: ReferenceId,
     /// Queues the tasks that wait for capacity, so that a change wakes only the first.
     capacity_queue: OnceLock<Box<tokio::sync::Mutex<()>>>,
+    was_given: AtomicBool,
+    /// Set by the second gift, so that a reference which is given once needs no memory for it.
+    gift_source: OnceLock<Option<Arc<GiftSource>>>,
 }
 
 impl Reference {
@@ -85,7 +89,11 @@ impl Reference {
 
     /// Takes ownership of one handle to `id`.
     pub(crate) fn new(node: &Node, id: ReferenceId) -> Self {
-        Self { handle: Arc::new(Handle { node: node.clone(), id, capacity_queue: OnceLock::new() }), options: None }
+        let (capacity_queue, was_given, gift_source) = Default::default();
+        Self {
+            handle: Arc::new(Handle { node: node.clone(), id, capacity_queue, was_given, gift_source }),
+            options: None,
+        }
     }
 
     /// Like [`Self::new`], for a lookup or a redemption that the application has begun.
@@ -140,6 +148,15 @@ impl Reference {
         let ReferenceOptions { grant, revokers, is_lazy, .. } = self.options();
         let revokers = revokers.iter().map(|revoker| revoker.0.id).collect();
         Gift { reference: self.id(), grant: grant.clone(), revokers, is_lazy: *is_lazy }
+    }
+
+    /// Counts a gift, and returns the source that may be able to make it. It can take the partition's lock.
+    pub(crate) fn find_gift_source(&self) -> Option<&Arc<GiftSource>> {
+        let Handle { was_given, gift_source, .. } = &*self.handle;
+        if gift_source.get().is_none() && !was_given.swap(true, Relaxed) {
+            return None;
+        }
+        gift_source.get_or_init(|| self.inspect(|mut handle| handle.open_gift_source())).as_ref()
     }
 
     pub(crate) async fn wait_for_capacity(&self) {

@@ -110,15 +110,19 @@ fn apply_operation(pair: &mut Pair, side: Side, operation: Operation) -> Option<
 }
 
 fn build_message(node: &mut Node, message: Message) -> OutgoingMessage {
-    let mut references = Vec::new();
+    let (mut references, mut lent_gifts) = (Vec::new(), Vec::new());
     for reference in message.gifts.into_iter().filter_map(|index| select_entry(&node.references, index?)) {
         let revokers = Vec::from_iter(message.is_revocable.then(|| node.endpoint.create_revoker()));
         node.revokers.extend(&revokers);
-        references.push(Gift { revokers, is_lazy: message.is_lazy, ..reference.into() });
+        let gift = Gift { revokers, is_lazy: message.is_lazy, ..reference.into() };
+        match fuzzing::lend_from_source(&mut node.endpoint, &gift, true) {
+            Some(lent) => lent_gifts.push((references.len() + lent_gifts.len(), lent)),
+            None => references.push(gift),
+        }
     }
     let streams = Vec::from_iter(message.has_stream.then(|| node.endpoint.create_stream(None)));
     node.outgoing_streams.extend(&streams);
-    OutgoingMessage { payload: vec![0; if message.is_large { 70_000 } else { 1 }], references, streams }
+    OutgoingMessage { payload: vec![0; if message.is_large { 70_000 } else { 1 }], references, lent_gifts, streams }
 }
 
 fn select_entry<T: Copy>(table: &[T], index: u8) -> Option<T> {

@@ -67,8 +67,18 @@ pub struct OutgoingMessage {
     pub payload: Vec<u8>,
     /// The references to pass.
     pub references: Vec<Gift>,
+    /// Further gifts, each with its index among all of the message, in ascending order.
+    pub lent_gifts: Vec<(usize, crate::ForeignGift)>,
     /// Streams from [`Endpoint::create_stream`](crate::Endpoint::create_stream), each sent once.
     pub streams: Vec<StreamId>,
+}
+
+impl OutgoingMessage {
+    /// Counts `references` and `lent_gifts`.
+    #[inline]
+    pub fn count_gifts(&self) -> usize {
+        self.references.len() + self.lent_gifts.len()
+    }
 }
 
 /// Received arguments or a result. The receiver releases each reference and closes each stream.

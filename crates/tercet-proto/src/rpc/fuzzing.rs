@@ -10,7 +10,7 @@ use crate::handshake::SessionInfo;
 use crate::io::SessionKey;
 use crate::stream::StreamFrame;
 use crate::wire::Wire;
-use crate::{Certificate, Endpoint};
+use crate::{Certificate, Endpoint, ForeignGift, Gift};
 
 /// Decodes the frames of a message channel up to the first invalid one, and encodes the known ones again.
 pub fn reencode_frames(mut input: &[u8]) -> Vec<u8> {
@@ -54,6 +54,12 @@ pub fn sign_certificate(giver: &Endpoint, certificate: &mut Certificate) {
     if let Some((_, info)) = list_sessions(giver).find(|(_, info)| info.remote_session == certificate.claims.issuer) {
         certificate.mac = certificate.claims.compute_mac(&info.issuing_key);
     }
+}
+
+/// Makes `gift` through its reference's source, for the endpoint's own partition or for any.
+pub fn lend_from_source(giver: &mut Endpoint, gift: &Gift, is_sent_locally: bool) -> Option<ForeignGift> {
+    let sender = if is_sent_locally { giver.0.tables.outbox.partition.into() } else { usize::MAX };
+    giver.reference(gift.reference).open_gift_source()?.lend_gift(gift.clone(), sender, giver.0.tables.now)
 }
 
 /// Acts as if the giver of each promise whose calls went to its callee had resolved it with `certificate`, or with a

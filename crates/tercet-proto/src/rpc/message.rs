@@ -143,5 +143,5 @@ pub(super) fn count_descriptor_bytes(descriptors: &[Descriptor]) -> usize {
 
 pub(super) fn check_message(message: &OutgoingMessage, config: &Config) -> Result<(), LimitError> {
     Limit::MessageBytes.check(message.payload.len(), config.max_message_bytes)?;
-    Limit::Attachments.check(message.references.len() + message.streams.len(), MAX_ATTACHMENTS)
+    Limit::Attachments.check(message.count_gifts() + message.streams.len(), MAX_ATTACHMENTS)
 }

@@ -32,6 +32,7 @@ mod node;
 mod partition;
 mod persistence;
 mod session;
+mod signer;
 mod spare;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -42,7 +43,7 @@ pub use self::endpoint::{
 };
 pub use self::event::*;
 pub use self::grant::Grant;
-pub use self::holder::{CallHandle, ForeignGift, Prerequisite};
+pub use self::holder::{CallHandle, ForeignGift, GiftSource, Prerequisite};
 pub use self::ids::{CallId, LocalObjectId, ReferenceId, Refusal, RequestId, RevokerId};
 pub use self::partition::{PartitionMessage, Phase};
 pub use self::persistence::{ObjectKey, ObjectKeyError, StateFileError, StateWrite, StoredState};

@@ -181,7 +181,7 @@ impl Application {
 
         let (streams, has_default_timeout) = (call.message.streams.clone(), call.timeout.is_none());
         if world.random.draw_bool(program.deliberate_failure) {
-            self.release_adopted_references();
+            call.message.lent_gifts.into_iter().for_each(|(_, gift)| self.endpoint.release_gift(gift));
             streams.into_iter().for_each(|stream| self.close_stream(world, stream));
             let refusal = self.endpoint.reference(target.id).start_refusal();
             world.ledger.refused_calls.insert(name);
@@ -190,7 +190,6 @@ impl Application {
             return self.schedule_task(world, compute_preemption(world), Task::EndRefusal((target.id, refusal), name));
         }
         let result = self.endpoint.reference(target.id).start_call(call);
-        self.release_adopted_references();
         let (id, pipelined_id) = match result {
             Ok(ids) => ids,
             Err(reason) => {

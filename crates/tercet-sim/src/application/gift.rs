@@ -4,7 +4,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tercet_check::{CallId, Event, ReferenceId};
-use tercet_proto::{Gift, Grant, ReferenceError, RevokerId};
+use tercet_proto::{ForeignGift, Gift, Grant, OutgoingMessage, ReferenceError, RevokerId, fuzzing};
 
 use super::call::METHODS;
 use super::reference::Origin;
@@ -57,18 +57,30 @@ impl Application {
         let (index, name) = (self.choose_reference(world), ReferenceId(world.ledger.allocate_id()));
         let gift = self.create_gift(world, index, name);
         world.timeline.write_trace(self.node, format_args!("lends {}", to_gift_id(name)));
-        self.shared.borrow_mut().lent_gifts.push((self.endpoint.lend_gift(gift, None), name));
+        let lent = self.lend_from_source(world, &gift, false).unwrap_or_else(|| self.endpoint.lend_gift(gift, None));
+        self.shared.borrow_mut().lent_gifts.push((lent, name));
     }
 
-    pub(super) fn adopt_gift(&mut self) -> Option<(Gift, ReferenceId)> {
-        let (gift, name) = self.shared.borrow_mut().lent_gifts.pop()?;
-        let id = self.endpoint.adopt_gift(gift);
-        self.adopted_references.push(id);
-        Some((id.into(), name))
+    /// Appends a gift that any partition has lent, or else a new one. Returns its name at its recipient.
+    pub(super) fn add_gift(&mut self, world: &mut World, message: &mut OutgoingMessage) -> ReferenceId {
+        let index = message.count_gifts();
+        if let Some((gift, name)) = self.shared.borrow_mut().lent_gifts.pop() {
+            message.lent_gifts.push((index, gift));
+            return name;
+        }
+        let (source_index, name) = (self.choose_reference(world), ReferenceId(world.ledger.allocate_id()));
+        let gift = self.create_gift(world, source_index, name);
+        match self.lend_from_source(world, &gift, true) {
+            Some(lent) => message.lent_gifts.push((index, lent)),
+            None => message.references.push(gift),
+        }
+        name
     }
 
-    pub(super) fn release_adopted_references(&mut self) {
-        self.adopted_references.drain(..).for_each(|id| self.endpoint.reference(id).release());
+    fn lend_from_source(&mut self, world: &mut World, gift: &Gift, is_sent_locally: bool) -> Option<ForeignGift> {
+        let lent = fuzzing::lend_from_source(&mut self.endpoint, gift, is_sent_locally)?;
+        world.timeline.count_variant("gift", &format_args!("FromSource"));
+        Some(lent)
     }
 
     /// Records the arrival of a gift, and usually uses it at once.

@@ -144,7 +144,6 @@ impl Application {
         world.record_progress(call);
         let streams = reply.streams.clone();
         self.endpoint.request(id).finish(Ok(reply));
-        self.release_adopted_references();
         if let Some(index) = temporary_index {
             self.release_reference(world, index);
         }

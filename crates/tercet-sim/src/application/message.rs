@@ -30,15 +30,11 @@ impl Application {
     pub(super) fn add_attachments(&mut self, world: &mut World, message: &mut OutgoingMessage, gift_probability: f64) {
         let message_index = parse_message_index(&message.payload);
         let is_wide = message_index % WIDE_MESSAGE_INTERVAL == WIDE_MESSAGE_INTERVAL - 1;
-        while message.references.len() < if is_wide { MAX_WIDE_GIFTS } else { MAX_ATTACHMENTS }
+        while message.count_gifts() < if is_wide { MAX_WIDE_GIFTS } else { MAX_ATTACHMENTS }
             && !self.references.is_empty()
-            && world.random.draw_bool(if is_wide && !message.references.is_empty() { 0.9 } else { gift_probability })
+            && world.random.draw_bool(if is_wide && message.count_gifts() > 0 { 0.9 } else { gift_probability })
         {
-            let (gift, name) = self.adopt_gift().unwrap_or_else(|| {
-                let (index, name) = (self.choose_reference(world), ReferenceId(world.ledger.allocate_id()));
-                (self.create_gift(world, index, name), name)
-            });
-            message.references.push(gift);
+            let name = self.add_gift(world, message);
             world.ledger.messages[message_index].references.push(name);
         }
         while message.streams.len() < MAX_ATTACHMENTS && world.random.draw_bool(world.scenario.program.stream) {

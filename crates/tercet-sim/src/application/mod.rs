@@ -42,8 +42,6 @@ pub struct Application {
     /// Timers in true time.
     tasks: Vec<(Duration, Task)>,
     shared: Rc<RefCell<SharedState>>,
-    /// The references that stand for other partitions' gifts in the message that is being built.
-    adopted_references: Vec<ReferenceId>,
     references: Vec<HeldReference>,
     /// The most recently used reference. Reusing it makes calls race with gifts.
     recent_reference: Option<tercet_check::ReferenceId>,
@@ -87,7 +85,6 @@ impl Application {
             keeps_gifts: true,
             tasks: vec![(world.timeline.now, Task::RunBurst)],
             shared,
-            adopted_references: Vec::new(),
             references: Vec::new(),
             recent_reference: None,
             presentations: Vec::new(),

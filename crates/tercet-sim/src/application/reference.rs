@@ -75,8 +75,7 @@ impl Application {
 
     pub fn release_all(&mut self, world: &mut World) {
         self.keeps_gifts = false;
-        while self.adopt_gift().is_some() {}
-        self.release_adopted_references();
+        self.shared.borrow_mut().lent_gifts.drain(..).for_each(|(gift, _)| self.endpoint.release_gift(gift));
         self.endpoint.unpublish(PUBLISHED_NAME);
         while let Some(index) = world.random.draw_index(self.references.len()) {
             self.release_reference(world, index);

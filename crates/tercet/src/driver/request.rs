@@ -144,7 +144,7 @@ fn finish_request(state: &mut State, id: RequestId, result: HandlerResult) -> Op
             return None;
         }
     };
-    if !message.references.is_empty() && attachments.as_ref().is_some_and(|value| !value.is_pipeline_target) {
+    if message.count_gifts() > 0 && attachments.as_ref().is_some_and(|value| !value.is_pipeline_target) {
         state.endpoint.request(id).fail_pipeline();
     }
     state.endpoint.request(id).finish(Ok(message));

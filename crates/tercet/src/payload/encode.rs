@@ -11,6 +11,8 @@ use super::format::{
 
 /// Avoids reallocation for typical small calls.
 pub(super) const INITIAL_CAPACITY: usize = 128;
+/// The marker and the length of a byte string.
+const MAX_HEADER_BYTES: usize = 5;
 const NIL: u8 = Marker::Null.to_u8();
 const FIX_EXT_1: u8 = Marker::FixExt1.to_u8();
 
@@ -148,7 +150,9 @@ impl<'a> Serializer for &'a mut Encoder {
 
     fn serialize_bytes(self, value: &[u8]) -> Result {
         // Without spare capacity, a later field would double a large buffer.
-        self.output.reserve(value.len() + value.len().min(INITIAL_CAPACITY));
+        if self.output.capacity() - self.output.len() < value.len() + MAX_HEADER_BYTES {
+            self.output.reserve(value.len() + value.len().min(INITIAL_CAPACITY));
+        }
         _ = encode::write_bin(&mut self.output, value);
         Ok(())
     }

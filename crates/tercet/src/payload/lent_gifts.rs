@@ -1,55 +1,73 @@
-//! The gifts of a message whose references belong to other partitions than its sender.
+//! The gifts of a message that are made before its sender's partition is locked.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
-use tercet_proto::{Gift, ReferenceId};
+use tercet_proto::{ForeignGift, OutgoingMessage};
 
 use crate::{Node, NodeId, Reference};
 
-/// Each partition is locked once for a message, however many references it has. Dropping this takes the sender's lock.
+/// The gifts that come from a gift source or from another partition. Each partition is locked at most once for a
+/// message. Dropping unsent gifts takes the sender's lock.
 pub(super) struct LentGifts {
     sender: Node,
-    /// The index of each reference in the message, and the reference of `sender` that stands for its gift.
-    substitutes: Vec<(usize, ReferenceId)>,
+    /// With the index of each reference in the message, in ascending order.
+    gifts: Vec<(usize, ForeignGift)>,
 }
 
 impl LentGifts {
-    /// Returns `None` if the partition of `sender` has all `references`.
+    /// Returns `None` if the partition of `sender` is to make all gifts.
     pub fn new(
         references: &[Reference],
         sender: &Node,
         find_recipient: impl FnOnce() -> Option<NodeId>,
     ) -> Option<Self> {
         let get_partition = |index: usize| references[index].node().shared();
-        let mut indexes =
-            Vec::from_iter((0..references.len()).filter(|&index| !Arc::ptr_eq(get_partition(index), sender.shared())));
-        if indexes.is_empty() {
-            return None;
+        let (sender_index, now) =
+            (sender.shared().mailbox.partition_index, LazyCell::new(|| sender.shared().runtime.now()));
+        let (mut gifts, mut foreign_indexes) = (Vec::new(), Vec::new());
+        for (index, reference) in references.iter().enumerate() {
+            let source = reference.find_gift_source();
+            if let Some(gift) = source.and_then(|source| source.lend_gift(reference.to_gift(), sender_index, *now)) {
+                gifts.reserve_exact(references.len() - index);
+                gifts.push((index, gift));
+            } else if !Arc::ptr_eq(get_partition(index), sender.shared()) {
+                foreign_indexes.push(index);
+            }
         }
-        indexes.sort_by_key(|&index| get_partition(index).mailbox.partition_index);
-        let (recipient, mut gifts) = (find_recipient(), Vec::with_capacity(indexes.len()));
-        for group in indexes.chunk_by(|&left, &right| Arc::ptr_eq(get_partition(left), get_partition(right))) {
-            get_partition(group[0]).update(|state| {
-                gifts.extend(
-                    group.iter().map(|&index| state.endpoint.lend_gift(references[index].to_gift(), recipient)),
-                );
-            });
+        if !foreign_indexes.is_empty() {
+            foreign_indexes.sort_by_key(|&index| get_partition(index).mailbox.partition_index);
+            let recipient = find_recipient();
+            for group in
+                foreign_indexes.chunk_by(|&left, &right| Arc::ptr_eq(get_partition(left), get_partition(right)))
+            {
+                get_partition(group[0]).update(|state| {
+                    let lend_gift =
+                        |&index: &usize| (index, state.endpoint.lend_gift(references[index].to_gift(), recipient));
+                    gifts.extend(group.iter().map(lend_gift));
+                });
+            }
+            gifts.sort_unstable_by_key(|&(index, _)| index);
         }
-        let mut state = sender.shared().lock();
-        let substitutes =
-            indexes.into_iter().zip(gifts.into_iter().map(|gift| state.endpoint.adopt_gift(gift))).collect();
-        Some(Self { sender: sender.clone(), substitutes })
+        (!gifts.is_empty()).then(|| Self { sender: sender.clone(), gifts })
     }
+}
 
-    pub fn substitute_gifts(&self, gifts: &mut [Gift]) {
-        self.substitutes.iter().for_each(|&(index, id)| gifts[index] = id.into());
-    }
+/// Moves the `lent` gifts to `message`, and adds those of the other `references`.
+pub(super) fn add_gifts(message: &mut OutgoingMessage, references: &[Reference], lent: Option<&mut LentGifts>) {
+    message.lent_gifts = lent.map(|lent| std::mem::take(&mut lent.gifts)).unwrap_or_default();
+    let mut lent_indexes = message.lent_gifts.iter().map(|&(index, _)| index).peekable();
+    let own_indexes = (0..references.len()).filter(|index| lent_indexes.next_if_eq(index).is_none());
+    message.references = Vec::with_capacity(references.len() - message.lent_gifts.len());
+    message.references.extend(own_indexes.map(|index| references[index].to_gift()));
 }
 
 impl Drop for LentGifts {
     fn drop(&mut self) {
-        let ids = self.substitutes.iter().map(|&(_, id)| id);
-        self.sender.shared().update(|state| ids.for_each(|id| state.endpoint.reference(id).release()));
+        if !self.gifts.is_empty() {
+            let gifts = self.gifts.drain(..);
+            self.sender.shared().update(|state| gifts.for_each(|(_, gift)| state.endpoint.release_gift(gift)));
+        }
     }
 }
 

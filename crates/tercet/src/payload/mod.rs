@@ -74,8 +74,7 @@ impl Encoded {
         if let Some(attachments) = &mut self.attachments {
             attachments.stream_ids = attachments.sources.iter().map(|source| source.create_stream(endpoint)).collect();
             message.streams = attachments.stream_ids.clone();
-            message.references = attachments.references.iter().map(Reference::to_gift).collect();
-            attachments.lent_gifts.iter().for_each(|gifts| gifts.substitute_gifts(&mut message.references));
+            lent_gifts::add_gifts(&mut message, &attachments.references, attachments.lent_gifts.as_mut());
         }
         (message, self.attachments)
     }

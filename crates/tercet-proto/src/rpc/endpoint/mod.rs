@@ -243,10 +243,9 @@ impl Endpoint {
         foreign
     }
 
-    /// Returns a reference that stands for `gift` in one outgoing message, without further restrictions. The caller
-    /// must release it.
-    pub fn adopt_gift(&mut self, gift: ForeignGift) -> ReferenceId {
-        self.0.tables.create_reference(SessionKey::LOOPBACK, State::Foreign(Box::new(gift)))
+    /// Gives up a gift of any partition that is in no message.
+    pub fn release_gift(&mut self, gift: ForeignGift) {
+        self.0.tables.outbox.release_foreign_gift(gift);
     }
 
     /// Creates a revoker for gifts of one reference.

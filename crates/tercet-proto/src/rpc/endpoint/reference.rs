@@ -1,5 +1,6 @@
 //! The driver's operations on a reference.
 
+use std::sync::Arc;
 use std::task::Poll;
 
 use crate::io::SessionKey;
@@ -31,7 +32,7 @@ impl<'a> ReferenceHandle<'a> {
     pub fn start_call(&mut self, call: OutgoingCall) -> Result<(CallId, Option<ReferenceId>), RejectReason> {
         let charge = self.admit_call(&call).inspect_err(|_| {
             self.partition.tables.calls.counters.calls_not_executed += 1;
-            call.message.streams.iter().for_each(|&stream| self.partition.fail_stream(stream, StreamError::Stopped));
+            self.partition.discard_message(&call.message);
         })?;
         let ids = self.partition.tables.insert_call(self.id, call, charge);
         let peer = self.partition.tables.references[self.id].peer;
@@ -60,6 +61,14 @@ impl<'a> ReferenceHandle<'a> {
     /// Gives up one handle. Calls that were made on the reference are still delivered.
     pub fn release(&mut self) {
         self.partition.tables.release_reference(self.id);
+    }
+
+    /// Returns the source of the reference's gifts, unless this node hosts the object. It pays from the second gift on.
+    pub fn open_gift_source(&mut self) -> Option<Arc<GiftSource>> {
+        let (partition, reference) =
+            (self.partition.tables.outbox.partition, &mut self.partition.tables.references[self.id]);
+        let create_source = || Arc::new(GiftSource::new(partition));
+        (!reference.is_local()).then(|| reference.gift_source.get_or_insert_with(create_source).clone())
     }
 
     /// Starts the handoff of a lazy gift.
@@ -139,6 +148,7 @@ impl<'a> ReferenceHandle<'a> {
     /// Declares that a call on the reference was refused before it took a position. Gifts of the reference fail until
     /// [`ReferenceHandle::end_refusal`].
     pub fn start_refusal(&mut self) -> Refusal {
+        self.partition.tables.references[self.id].withdraw_gift_source();
         let list = &mut self.partition.tables.references[self.id].calls;
         list.unread_drop_count += 1;
         Refusal(list.next_position)
@@ -167,9 +177,9 @@ impl<'a> ReferenceHandle<'a> {
         Limit::MetadataBytes.check(metadata.len(), MAX_METADATA_BYTES)?;
         let byte_count =
             method.len() + metadata.len() + message.payload.len() + prerequisites.len() * PREREQUISITE_BYTES;
-        Limit::Attachments.check(message.references.len() + prerequisites.len(), MAX_ATTACHMENTS)?;
+        Limit::Attachments.check(message.count_gifts() + prerequisites.len(), MAX_ATTACHMENTS)?;
         check_message(message, &tables.config)?;
-        let charge = compute_charge(byte_count, message.references.len(), message.streams.len());
+        let charge = compute_charge(byte_count, message.count_gifts(), message.streams.len());
         // The `Call` behind a pipeline is usually dropped, so its refusal would break the reference.
         if let Some(delay) = tables.find_overload(self.id)
             && !reference.polls_capacity

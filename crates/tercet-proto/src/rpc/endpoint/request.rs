@@ -1,5 +1,6 @@
 //! The driver's operations on a request.
 
+use std::mem::take;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -93,10 +94,11 @@ impl RequestHandle<'_> {
         let mut offers = Vec::new();
         if let Ok(message) = &mut result {
             if let Err(cause) = check_message(message, &self.partition.tables.config) {
-                message.streams.iter().for_each(|&stream| self.partition.fail_stream(stream, StreamError::Stopped));
+                self.partition.discard_message(message);
                 result = Err(RequestError::InvalidResult(cause.to_string()));
-            } else if !message.references.is_empty() {
-                let gifts = message.references.drain(..).map(|gift| self.partition.tables.fence_gift(gift)).collect();
+            } else if message.count_gifts() > 0 {
+                let gifts =
+                    self.partition.tables.fence_gifts(take(&mut message.references), take(&mut message.lent_gifts));
                 // The handler's calls enter the message channel first, so that the wormholes can carry them.
                 self.partition.run_tasks();
                 offers = giving::create_offers(self.partition, self.id.session, gifts, true);

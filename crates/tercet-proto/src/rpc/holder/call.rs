@@ -1,7 +1,7 @@
 //! The record of one outgoing call.
 
 use super::budget::Usage;
-use super::{FencedGift, Prerequisite, WormholeEnd};
+use super::{OutgoingGift, Prerequisite, WormholeEnd};
 use crate::io::SessionKey;
 use crate::rpc::call_terms::{CallEvent, CallTerms};
 use crate::rpc::ids::Position;
@@ -71,7 +71,7 @@ pub(in crate::rpc) struct Content {
     pub metadata: Box<[u8]>,
     pub payload: Vec<u8>,
     pub streams: Vec<StreamId>,
-    pub(super) gifts: Vec<FencedGift>,
+    pub(super) gifts: Vec<OutgoingGift>,
     pub prerequisites: Vec<Prerequisite>,
 }
 
@@ -96,7 +96,7 @@ impl Call {
         self.outcome == Outcome::Pending
     }
 
-    pub fn gifts(&self) -> &[FencedGift] {
+    pub fn gifts(&self) -> &[OutgoingGift] {
         self.content.as_ref().map_or(&[], |content| &content.gifts)
     }
 

@@ -141,6 +141,13 @@ impl CallList {
         self.lost_range.as_deref().is_some_and(|&(first, last)| fence.requires_call(first, last))
     }
 
+    /// Returns what [`Self::create_fence`] would, if that has no effect and no call is under way.
+    pub(super) fn find_idle_fence(&self) -> Option<Fence> {
+        let is_idle = self.is_empty() && self.unread_drop_count == 0 && self.truncation.is_none();
+        (is_idle && self.last_fence == self.next_position)
+            .then_some(Fence { end: self.last_fence, is_conditional: false })
+    }
+
     /// Returns the position of the first call without an outcome, or else of the next call.
     pub fn find_first_pending(&mut self, is_pending: impl Fn(CallId) -> bool) -> Position {
         let mut entries = self.entries.range(self.entries.partition_point(|entry| entry.0 < self.first_pending)..);

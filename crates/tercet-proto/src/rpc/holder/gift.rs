@@ -2,11 +2,13 @@
 
 use std::task::Poll;
 
-use super::{State, WormholeEnd};
+use super::WormholeEnd;
+use super::gift_source::Ticket;
 use crate::io::SessionKey;
 use crate::rpc::ids::{Fence, PlaceholderNumber, Route, SessionAddress};
 use crate::rpc::message::Descriptor;
 use crate::rpc::partition::{HolderMessage, SessionMessage, Tables};
+use crate::rpc::signer::NewCertificate;
 use crate::{CallId, Certificate, Gift, Limit, NodeId, ReferenceError, RevokerId, Time};
 
 /// A certificate that was computed ahead is not sent once this part of its TTL has passed.
@@ -23,36 +25,38 @@ pub(in crate::rpc) struct FencedGift {
     pub made_at: Time,
 }
 
-/// A certificate at its giver.
-#[derive(Clone)]
-pub(in crate::rpc) struct NewCertificate {
-    pub certificate: Certificate,
-    /// Its host reads the siblings of a `Redeem` frame.
-    pub has_group_support: bool,
-}
-
-/// A gift that another partition of the same node can pass on. Give it to
-/// [`Endpoint::adopt_gift`](crate::Endpoint::adopt_gift) exactly once.
-#[derive(Clone)]
+/// A gift that any partition of the same node can pass on. It must be put into one message, or else be given to
+/// [`Endpoint::release_gift`](crate::Endpoint::release_gift).
+#[derive(Clone, derive_more::Debug)]
+#[debug("ForeignGift {{ partition: {partition}, .. }}")]
 #[must_use]
 pub struct ForeignGift {
     pub(in crate::rpc) partition: u8,
     pub(in crate::rpc) gift: FencedGift,
     /// A certificate for the expected recipient, and when it was computed.
     pub(in crate::rpc) certificate: Option<(Box<NewCertificate>, Time)>,
+    /// Present if a [`GiftSource`](crate::GiftSource) has made it.
+    pub(in crate::rpc) ticket: Option<Ticket>,
 }
 
 impl ForeignGift {
     pub(in crate::rpc) fn new(partition: u8, gift: FencedGift) -> Self {
-        Self { partition, gift, certificate: None }
+        Self { partition, gift, certificate: None, ticket: None }
     }
 
-    /// Returns the prepared certificate and its `lazy_since`, at most once, if it can be sent to node `to` now.
-    pub(in crate::rpc) fn take_certificate(&mut self, to: NodeId, now: Time) -> Option<(NewCertificate, Option<Time>)> {
+    /// Returns the prepared certificate and when it was computed, at most once, if it can be sent to node `to` now.
+    pub(in crate::rpc) fn take_certificate(&mut self, to: NodeId, now: Time) -> Option<(NewCertificate, Time)> {
         let (new, issued_at) = self.certificate.take()?;
         (new.certificate.recipient() == to && now < issued_at + new.certificate.ttl() / PREPARED_AGE_DIVISOR)
-            .then_some((*new, self.gift.gift.is_lazy.then_some(issued_at)))
+            .then_some((*new, issued_at))
     }
+}
+
+/// A gift in a message that has not been sent.
+#[derive(Clone)]
+pub(in crate::rpc) enum OutgoingGift {
+    Own(FencedGift),
+    Lent(ForeignGift),
 }
 
 /// The session in which a gift is sent.
@@ -78,10 +82,28 @@ pub(in crate::rpc) enum Offer {
     /// This node hosts the object.
     Fork { gift: ForeignGift, object_number: u64 },
     /// The reference is unconfirmed, or belongs to another partition.
-    Deferred { gift: FencedGift, promise: Option<(Route, Box<Certificate>)> },
+    Deferred { gift: ForeignGift, promise: Option<(Route, Box<Certificate>)> },
 }
 
 impl Tables {
+    /// Returns the gifts of a message in their order, and fixes the positions of `own`.
+    #[inline]
+    pub fn fence_gifts(&mut self, own: Vec<Gift>, lent: Vec<(usize, ForeignGift)>) -> Vec<OutgoingGift> {
+        if own.is_empty() && lent.is_empty() { Vec::new() } else { self.merge_gifts(own, lent) }
+    }
+
+    #[inline(never)]
+    fn merge_gifts(&mut self, own: Vec<Gift>, lent: Vec<(usize, ForeignGift)>) -> Vec<OutgoingGift> {
+        let mut gifts = Vec::with_capacity(own.len() + lent.len());
+        let mut own = own.into_iter().map(|gift| OutgoingGift::Own(self.fence_gift(gift)));
+        for (index, gift) in lent {
+            gifts.extend(own.by_ref().take(index.saturating_sub(gifts.len())));
+            gifts.push(OutgoingGift::Lent(gift));
+        }
+        gifts.extend(own);
+        gifts
+    }
+
     /// Fixes the position of a gift that is made now.
     pub fn fence_gift(&mut self, gift: Gift) -> FencedGift {
         self.activate_reference(gift.reference);
@@ -123,17 +145,10 @@ impl Tables {
         self.release_reference(gift.reference);
     }
 
-    /// Returns `gift` as a gift of the partition that holds its real reference.
-    pub fn lend_gift(&mut self, gift: FencedGift) -> ForeignGift {
-        match std::mem::take(&mut self.references[gift.gift.reference].state) {
-            State::Foreign(foreign) => {
-                self.release_gift(gift);
-                *foreign
-            }
-            state => {
-                self.references[gift.gift.reference].state = state;
-                ForeignGift::new(self.outbox.partition, gift)
-            }
+    pub fn release_outgoing_gift(&mut self, gift: OutgoingGift) {
+        match gift {
+            OutgoingGift::Own(gift) => self.release_gift(gift),
+            OutgoingGift::Lent(gift) => self.outbox.release_foreign_gift(gift),
         }
     }
 
@@ -174,9 +189,10 @@ impl Tables {
 
     /// Returns the gifts of a call that is about to be sent. Returns `None` if their own references have calls to
     /// send, so that those go first and the wormholes can carry them.
-    pub fn take_gifts(&mut self, id: CallId) -> Option<Vec<FencedGift>> {
+    pub fn take_gifts(&mut self, id: CallId) -> Option<Vec<OutgoingGift>> {
         let call = &self.calls[id];
-        let is_waiting = |FencedGift { gift, fence, .. }: &FencedGift| {
+        let is_waiting = |gift: &OutgoingGift| {
+            let OutgoingGift::Own(FencedGift { gift, fence, .. }) = gift else { return false };
             let next_call = self.references[gift.reference].calls.first_unsent();
             let has_earlier_call = next_call.is_some_and(|next_call| self.calls[next_call].position < fence.end);
             self.outbox.references.contains(gift.reference) && (call.yield_count == 0 || has_earlier_call)
@@ -191,26 +207,22 @@ impl Tables {
         Some(std::mem::take(&mut call.content.as_mut()?.gifts))
     }
 
-    /// Has a placeholder resolved once its reference is confirmed or broken.
-    pub fn defer_gift(&mut self, deferred: DeferredGift) {
+    /// Has a placeholder resolved once its reference, which `partition` holds, is confirmed or broken.
+    pub fn defer_gift(&mut self, partition: u8, deferred: DeferredGift) {
+        if partition != self.outbox.partition {
+            return self.outbox.post_to_holder(partition, HolderMessage::DeferGift(deferred));
+        }
         let id = deferred.gift.gift.reference;
-        let State::Foreign(foreign) = &self.references[id].state else {
-            self.outbox.schedule_reference(id);
-            if let Some(host) = &self.references[id].handoff.silent_host {
-                self.outbox.post(deferred.recipient.session, SessionMessage::SilentHost(deferred.placeholder, **host));
-            }
-            return self.references[id].deferred_gifts.push(deferred);
-        };
-        let message = HolderMessage::DeferGift(DeferredGift { gift: foreign.gift.clone(), ..deferred });
-        self.outbox.post_to_holder(foreign.partition, message);
-        self.release_gift(deferred.gift);
+        self.outbox.schedule_reference(id);
+        if let Some(host) = &self.references[id].handoff.silent_host {
+            self.outbox.post(deferred.recipient.session, SessionMessage::SilentHost(deferred.placeholder, **host));
+        }
+        self.references[id].deferred_gifts.push(deferred);
     }
 
     pub fn discard_offer(&mut self, offer: Offer) {
-        match offer {
-            Offer::Fork { gift, .. } => self.outbox.release_foreign_gift(gift),
-            Offer::Deferred { gift, .. } => self.release_gift(gift),
-            Offer::Ready(_) => {}
+        if let Offer::Fork { gift, .. } | Offer::Deferred { gift, .. } = offer {
+            self.outbox.release_foreign_gift(gift);
         }
     }
 }

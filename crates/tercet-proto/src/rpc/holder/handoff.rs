@@ -21,6 +21,7 @@ impl Tables {
     pub fn release_reference(&mut self, id: ReferenceId) {
         self.references[id].handle_count -= 1;
         if self.references[id].is_unused() {
+            self.references[id].withdraw_gift_source();
             self.outbox.schedule_reference(id);
         }
     }
@@ -236,8 +237,7 @@ impl Tables {
         if let Some((giver, number)) = std::mem::take(&mut reference.handoff).placeholder {
             self.outbox.push(Task::Import(giver, ImportMessage::RemovePlaceholder(number)));
         }
-        if let State::Foreign(gift) = std::mem::replace(&mut reference.state, state) {
-            self.outbox.release_foreign_gift(*gift);
-        }
+        reference.close_gift_source();
+        reference.state = state;
     }
 }

@@ -1,5 +1,6 @@
 //! The record of one held reference.
 
+use std::sync::Arc;
 use std::task::Poll;
 
 use super::budget::CapacityWait;
@@ -12,7 +13,7 @@ use crate::rpc::frame::IssuedCertificates;
 use crate::rpc::ids::{PlaceholderNumber, Position, Route};
 use crate::time::Timer;
 use crate::timings::HandoffClock;
-use crate::{ForeignGift, NodeId, ObjectId, ReferenceError, ReferenceId, Time};
+use crate::{GiftSource, NodeId, ObjectId, ReferenceError, ReferenceId, Time};
 
 #[derive(Default)]
 pub(in crate::rpc) struct Reference {
@@ -35,6 +36,8 @@ pub(in crate::rpc) struct Reference {
     pub object: Option<ObjectId>,
     pub interface: Option<Box<str>>,
     pub deferred_gifts: LazyBox<Vec<DeferredGift>>,
+    /// Present if the application gives it repeatedly.
+    pub gift_source: Option<Arc<GiftSource>>,
     /// It was called, passed on or awaited, so a lazy certificate is presented at once.
     pub(super) is_used: bool,
     /// The application awaits an event for the next change of the host's state.
@@ -91,8 +94,6 @@ pub(in crate::rpc) enum State {
     /// The result of a call without a reply. Its calls go to the callee, which may not be the host.
     #[default]
     Promised,
-    /// It can only be passed on, which the partition of the real reference does.
-    Foreign(Box<ForeignGift>),
     /// Its certificate is presented at its first use.
     Lazy,
     /// The handoff runs, and calls wait for its confirmation. Its capability can be presented again in another session.
@@ -187,6 +188,7 @@ impl Reference {
             self.state = State::Waiting;
         }
         self.handoff.capability = None;
+        self.close_gift_source();
         Some((self.route.take()?, std::mem::take(&mut self.import)))
     }
 

@@ -108,6 +108,7 @@ impl Tables {
         if std::mem::replace(&mut self.references[id].is_restoring, is_restoring) != is_restoring {
             let count = &mut self.restorations.reference_count;
             *count = if is_restoring { *count + 1 } else { *count - 1 };
+            self.references[id].close_gift_source();
             self.outbox.emit(Event::ReferenceChanged(id));
             self.outbox.schedule_reference(id);
         }

@@ -26,6 +26,7 @@ impl Tables {
     /// Breaks reference `id` from `position` on, unless it has broken earlier.
     pub fn truncate_reference(&mut self, id: ReferenceId, position: Position, error: ReferenceError) {
         let Some(reference) = self.references.get_mut(id).filter(|held| held.error().is_none()) else { return };
+        reference.withdraw_gift_source();
         match &mut reference.calls.truncation {
             Some(earlier) if earlier.position <= position => {}
             Some(earlier) => (earlier.position, earlier.is_announced) = (position, false),

@@ -6,11 +6,12 @@ use super::offers::OfferList;
 use super::{HolderMessage, Partition, SessionMessage, routing};
 use crate::io::SessionKey;
 use crate::rpc::frame::ImportFrame;
-use crate::rpc::holder::{DeferredGift, FencedGift, NewCertificate, Offer, Recipient, State};
+use crate::rpc::holder::{DeferredGift, FencedGift, Offer, OutgoingGift, Recipient};
 use crate::rpc::ids::Route;
 use crate::rpc::message::{Descriptor, MAX_WORMHOLES};
 use crate::rpc::node::Rights;
 use crate::rpc::session::{Context, Fork, imports};
+use crate::rpc::signer::NewCertificate;
 use crate::{Features, ForeignGift, NodeId, ReferenceError, ReferenceId};
 
 /// More certificates exceed the initial window, and the recipient can redeem none before it has them all.
@@ -20,15 +21,18 @@ const MAX_SLOW_START_GIFTS: usize = 32;
 pub(in crate::rpc) fn create_offers(
     partition: &mut Partition,
     key: SessionKey,
-    gifts: Vec<FencedGift>,
+    gifts: Vec<OutgoingGift>,
     is_result: bool,
 ) -> Vec<Offer> {
     let Some(peer) = partition.sessions.get(key).map(|session| &session.peer).filter(|peer| !peer.is_ended()) else {
         let mut gifts = gifts.into_iter();
         // The first reference of a result can still resolve its promise, if this node hosts it.
-        let offer = gifts.next().map(|gift| Offer::Fork { gift: partition.tables.lend_gift(gift), object_number: 0 });
-        gifts.for_each(|gift| partition.tables.release_gift(gift));
-        return offer.into_iter().collect();
+        let first = gifts.next().map(|gift| match gift {
+            OutgoingGift::Own(gift) => ForeignGift::new(partition.tables.outbox.partition, gift),
+            OutgoingGift::Lent(gift) => gift,
+        });
+        gifts.for_each(|gift| partition.tables.release_outgoing_gift(gift));
+        return Vec::from_iter(first.map(|gift| Offer::Fork { gift, object_number: 0 }));
     };
     let recipient = Recipient { session: partition.tables.outbox.create_address(key), node_id: peer.node_id };
     if gifts.len() > MAX_SLOW_START_GIFTS {
@@ -40,7 +44,10 @@ pub(in crate::rpc) fn create_offers(
     for (index, gift) in gifts.into_iter().enumerate() {
         // The first reference of a result may resolve a promise, apart from the others.
         list.forms_groups = has_groups && !(is_result && index == 0);
-        let offer = create_offer(partition, gift, recipient, index < MAX_WORMHOLES, &mut list);
+        let offer = match gift {
+            OutgoingGift::Own(gift) => create_offer(partition, gift, recipient, index < MAX_WORMHOLES, &mut list),
+            OutgoingGift::Lent(gift) => offer_lent_gift(partition, gift, recipient, index < MAX_WORMHOLES, &mut list),
+        };
         list.offers.push(offer);
     }
     list.offers
@@ -80,6 +87,12 @@ pub(super) fn resolve_deferred_gifts(partition: &mut Partition, id: ReferenceId)
 }
 
 pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) {
+    if let HolderMessage::Fork(gift, ..)
+    | HolderMessage::DeferGift(DeferredGift { gift, .. })
+    | HolderMessage::ReleaseGift(gift) = &message
+    {
+        partition.tables.references[gift.gift.reference].adopt_shared_gifts();
+    }
     let outbox = &mut partition.tables.outbox;
     match message {
         HolderMessage::Fork(gift, fork, rights) => {
@@ -94,10 +107,7 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
             }
             None => outbox.refuse_fork(fork.address, ReferenceError::NotPublished),
         },
-        HolderMessage::DeferGift(deferred) => {
-            partition.tables.retain_gift(&deferred.gift);
-            partition.tables.defer_gift(deferred);
-        }
+        HolderMessage::DeferGift(deferred) => partition.tables.defer_gift(partition.tables.outbox.partition, deferred),
         HolderMessage::ReleaseGift(gift) => partition.tables.release_gift(gift),
         HolderMessage::CloseIdleSession { max_live_count } => {
             _ = routing::close_idle_session(partition, max_live_count)
@@ -117,6 +127,36 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
     }
 }
 
+/// Like [`create_offer`], for a gift that any partition may have lent.
+fn offer_lent_gift(
+    partition: &mut Partition,
+    mut lent: ForeignGift,
+    recipient: Recipient,
+    has_wormhole: bool,
+    list: &mut OfferList,
+) -> Offer {
+    let (tables, is_lazy) = (&mut partition.tables, lent.gift.gift.is_lazy);
+    let signed = lent.ticket.as_ref().and_then(|ticket| ticket.sign(&lent.gift, recipient.node_id, tables.now));
+    if let Some((new, has_handle)) = signed {
+        partition.transport.counters.certificates_issued += 1;
+        if has_handle {
+            tables.outbox.release_foreign_gift(lent);
+        }
+        Offer::Ready(list.describe_certificate(new, is_lazy.then_some(tables.now)))
+    } else if let Some((mut new, issued_at)) = lent.take_certificate(recipient.node_id, tables.now) {
+        if !has_wormhole {
+            new.certificate.wormhole = Vec::new();
+        }
+        tables.outbox.release_foreign_gift(lent);
+        Offer::Ready(list.describe_certificate(new, is_lazy.then_some(issued_at)))
+    } else if lent.partition == tables.outbox.partition {
+        tables.references[lent.gift.gift.reference].adopt_shared_gifts();
+        create_offer(partition, lent.gift, recipient, has_wormhole, list)
+    } else {
+        Offer::Deferred { gift: lent, promise: None }
+    }
+}
+
 /// Returns the next offer of `list`.
 #[inline(never)]
 fn create_offer(
@@ -133,23 +173,14 @@ fn create_offer(
     let is_to_host = |route: Route| tables.outbox.create_address(route.session) == recipient.session;
     let has_wormhole = has_wormhole && !reference.route.is_some_and(is_to_host);
     let issue = |partition| issue_certificate(partition, &gift, recipient.node_id, has_wormhole);
-    let descriptor = match (route, &mut reference.state, reference.object) {
-        (_, State::Foreign(foreign), _) => match foreign.take_certificate(recipient.node_id, tables.now) {
-            Some((mut new, lazy_since)) => {
-                if !has_wormhole {
-                    new.certificate.wormhole = Vec::new();
-                }
-                Ok(list.describe_certificate(new, lazy_since))
-            }
-            None => return Offer::Deferred { gift, promise: None },
-        },
+    let descriptor = match (route, reference.object) {
         (Poll::Pending, ..) => {
             // The recipient would redeem the certificate of a promise at once.
             let route = reference.route.filter(|_| reference.is_promise() && lazy_since.is_none());
             let promise = route.and_then(|route| Some((route, Box::new(issue(partition).ok()?.certificate))));
-            return Offer::Deferred { gift, promise };
+            return Offer::Deferred { gift: ForeignGift::new(partition.tables.outbox.partition, gift), promise };
         }
-        (Poll::Ready(Ok(Route { session: SessionKey::LOOPBACK, .. })), _, Some(object)) => {
+        (Poll::Ready(Ok(Route { session: SessionKey::LOOPBACK, .. })), Some(object)) => {
             return Offer::Fork { gift: ForeignGift::new(tables.outbox.partition, gift), object_number: object.number };
         }
         (Poll::Ready(Ok(_)), ..) => issue(partition).map(|new| list.describe_certificate(new, lazy_since)),

@@ -116,7 +116,7 @@ pub(in crate::rpc) enum HolderMessage {
     /// Gives a local object to the fork, with these rights at most, and releases the gift.
     Fork(FencedGift, Fork, Rights),
     Lookup(Tag, Fork),
-    /// Another partition has sent a placeholder for a gift that it has borrowed.
+    /// Another partition has sent a placeholder for a gift that it has borrowed, and returns that gift.
     DeferGift(DeferredGift),
     ReleaseGift(FencedGift),
     /// A recipient or a giver has found this host silent, stopped or restarted.

@@ -151,6 +151,13 @@ impl Partition {
         self.update_stream(id, |streams, context| streams.fail(context, id, error));
     }
 
+    /// Stops the streams of a message that is not sent, and returns its lent gifts.
+    #[cold]
+    pub fn discard_message(&mut self, message: &OutgoingMessage) {
+        message.streams.iter().for_each(|&stream| self.fail_stream(stream, StreamError::Stopped));
+        message.lent_gifts.iter().for_each(|(_, gift)| self.tables.outbox.release_foreign_gift(gift.clone()));
+    }
+
     /// The effects of each input are complete before the next one.
     fn drain_tasks(&mut self) {
         loop {

@@ -3,8 +3,9 @@
 use rustc_hash::FxHashMap;
 
 use crate::rpc::certificate_group::{CertificateGroup, MAX_SIBLINGS, Member};
-use crate::rpc::holder::{NewCertificate, Offer};
+use crate::rpc::holder::Offer;
 use crate::rpc::message::{Descriptor, GroupDescriptor};
+use crate::rpc::signer::NewCertificate;
 use crate::{SessionId, Time};
 
 #[derive(Default)]

@@ -307,8 +307,7 @@ fn drain_until_a_gift_that_has_no_certificate_yet_is_redeemed() {
     network.run_for(SECOND);
     assert_eq!(network.endpoints[HOST].remote_reference_count(), 1);
     let certificate = network.issue_certificate(reference);
-    let adopted = network.endpoints[CALLER].adopt_gift(unsent_gift);
-    network.endpoints[CALLER].reference(adopted).release();
+    network.endpoints[CALLER].release_gift(unsent_gift);
     network.run_for(SECOND);
     assert_eq!(network.endpoints[HOST].remote_reference_count(), 1);
     network.redeem_and_release(certificate);

@@ -9,6 +9,7 @@ mod closed_ports;
 mod deferred_start;
 mod drain;
 mod frames;
+mod gift_sources;
 mod host_state;
 mod limits;
 pub mod links;

@@ -164,6 +164,7 @@ fn limit_the_results_with_attachments_of_a_suspect_caller() {
             let (_, object) = host.create_object(Default::default());
             let gifts = std::iter::once(object).chain(std::iter::repeat(foreign_object)).take(reference_count);
             let result = OutgoingMessage {
+                lent_gifts: Vec::new(),
                 payload: vec![0; payload_bytes],
                 references: gifts.map(Gift::from).collect(),
                 streams: (0..stream_count).map(|_| host.create_stream(None)).collect(),

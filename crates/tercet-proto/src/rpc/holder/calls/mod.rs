@@ -117,7 +117,8 @@ impl Tables {
     ) -> (CallId, Option<ReferenceId>) {
         let OutgoingCall { method, metadata, message, timeout, returns_reference, prerequisites } = call;
         // Fences are taken first, so that they exclude the call that carries them.
-        let gifts = message.references.into_iter().map(|gift| self.fence_gift(gift)).collect();
+        let gifts = self.fence_gifts(message.references, message.lent_gifts);
+        self.references[reference].withdraw_gift_source();
         self.activate_reference(reference);
         let peer = self.references[reference].peer;
         let promise = returns_reference.then(|| self.create_reference(peer, State::Promised));
@@ -171,7 +172,7 @@ impl Tables {
                 _ => StreamError::Stopped,
             };
             content.streams.into_iter().for_each(|stream| self.outbox.fail_stream(stream, error.clone()));
-            content.gifts.into_iter().for_each(|gift| self.release_gift(gift));
+            content.gifts.into_iter().for_each(|gift| self.release_outgoing_gift(gift));
         }
         // A broken reference already fails its later calls and gifts.
         let is_dropped = reason.is_some_and(|reason| !matches!(reason, RejectReason::BrokenReference(_)))
@@ -200,6 +201,7 @@ impl Tables {
     /// Compares the counters with the calls.
     pub fn audit_calls(&self, peers: &[SessionKey]) -> Result<(), String> {
         let mut usages = BTreeMap::<_, Usage>::new();
+        self.references.values().try_for_each(|reference| reference.audit_gift_source())?;
         for list in self.references.values().map(|reference| &reference.calls) {
             let calls = || list.sent().chain(list.unsent()).map(|id| &self.calls[id]);
             compare_counts("bytes of a reference's calls", list.byte_count, calls().map(|call| call.charge).sum())?;

@@ -78,7 +78,9 @@ impl Exports {
                 self.placeholders.insert(placeholder, Placeholder { rights: rights.clone(), is_requested: false });
                 self.has_sent_placeholder = true;
                 let recipient = Recipient { session: context.address(), node_id: context.peer.node_id };
-                context.tables.defer_gift(DeferredGift { gift, recipient, placeholder, promise });
+                context
+                    .tables
+                    .defer_gift(gift.partition, DeferredGift { gift: gift.gift, recipient, placeholder, promise });
                 Descriptor::Placeholder { number: placeholder, certificate }
             }
         }

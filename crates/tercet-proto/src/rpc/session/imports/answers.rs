@@ -104,7 +104,7 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
         ImportFrame::Draining => {
             imports.is_draining = true;
             notify_watchers(context);
-            issuer::report_certificates(context, issuer::has_unsent_gifts(context));
+            issuer::handle_drain(context);
         }
     }
     Some(())

@@ -1,7 +1,7 @@
 //! This node as the giver of one host's objects.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::sync::Arc;
 
 use super::Context;
 use super::host_clock::ClockWait;
@@ -9,27 +9,15 @@ use super::wormhole::seal_wormhole;
 use crate::lazy_box::LazyBox;
 use crate::rpc::certificate::{Claims, PROMISED_OBJECT_NUMBER};
 use crate::rpc::frame::{ExportFrame, IssueHistory, IssuedCertificates};
-use crate::rpc::holder::{FencedGift, NewCertificate};
-use crate::rpc::ids::Serial;
+use crate::rpc::holder::FencedGift;
+use crate::rpc::signer::{NewCertificate, Signer, Subject};
 use crate::timers::RateLimiter;
-use crate::{Certificate, Features, NodeId, ReferenceError, RevokerId, Time};
-
-/// What one gift adds to the estimate of the host's delay: a handshake, if a hundred givers do the same.
-const DELAY_PER_GIFT: Duration = Duration::from_millis(20);
-const MAX_EXPECTED_DELAY: Duration = Duration::from_secs(4);
+use crate::{NodeId, ReferenceError, RevokerId, Time};
 
 #[derive(Default)]
 pub(super) struct CertificateIssuer {
-    /// Their count is the next serial.
-    issued: IssuedCertificates,
-    /// Earlier values of `issued`, oldest first, from which a draining host learns which serials have expired.
-    checkpoints: LazyBox<Vec<IssuedCertificates>>,
-    /// The first certificate with this expiry or a later one is preceded by a checkpoint.
-    next_checkpoint_expiry: Time,
-    /// When the host should have served the recipients of this node's certificates.
-    host_idle_at: Time,
-    /// The prefix of the latest recipient's ID, the time of its certificate, and that one's expected delay.
-    latest_estimate: (u64, Time, Duration),
+    /// Present from the first certificate on.
+    signer: Option<Arc<Signer>>,
     pub revokers: LazyBox<BTreeSet<RevokerId>>,
     /// The revokers whose `Revoke` frame the host has not confirmed.
     pub pending_revocations: LazyBox<BTreeSet<RevokerId>>,
@@ -42,39 +30,10 @@ pub(super) struct CertificateIssuer {
     pub clock_wait: Option<Box<ClockWait>>,
 }
 
-impl CertificateIssuer {
-    /// Returns how long the host may stay silent. The gifts of one message need one handshake, so they get one estimate.
-    fn estimate_delay(&mut self, recipient: NodeId, now: Time, is_lazy: bool) -> Duration {
-        let delay = match self.latest_estimate {
-            (prefix, issued_at, delay) if (prefix, issued_at) == (recipient.prefix(), now) => delay,
-            _ => (self.host_idle_at - now).min(MAX_EXPECTED_DELAY),
-        };
-        self.latest_estimate = (recipient.prefix(), now, delay);
-        if !is_lazy {
-            self.host_idle_at = now + delay + DELAY_PER_GIFT;
-        }
-        delay
-    }
-
-    fn record_certificate(&mut self, claims: &Claims) {
-        if self.next_checkpoint_expiry <= claims.expiry() {
-            self.next_checkpoint_expiry = claims.expiry() + claims.ttl / IssueHistory::INTERVALS_PER_TTL;
-            // Checkpoints are cumulative, so the next one covers the certificates of a removed one.
-            if self.checkpoints.len() + 2 == IssueHistory::MAX_CHECKPOINTS {
-                self.checkpoints.remove(0);
-            }
-            if self.issued.count > 0 {
-                self.checkpoints.push(self.issued);
-            }
-        }
-        self.issued.record(claims.expiry());
-    }
-}
-
 /// Returns `None` for a promise whose recipient should rather wait for its resolution.
 pub(in crate::rpc) fn issue_certificate(
     context: &mut Context,
-    fenced @ FencedGift { gift, fence, made_at }: &FencedGift,
+    fenced @ FencedGift { gift, fence, .. }: &FencedGift,
     recipient: NodeId,
     has_wormhole: bool,
 ) -> Option<NewCertificate> {
@@ -83,40 +42,50 @@ pub(in crate::rpc) fn issue_certificate(
     let can_redeem = context.imports.hosts_results == Some(true)
         && !info.addresses.is_empty()
         && !context.link.is_peer_time_unverified();
+    let can_share = !context.is_loopback() && !context.imports.is_draining;
     let reference = &mut context.tables.references[gift.reference];
     if reference.is_promise() && !(is_third_node && can_redeem) {
         return None;
     }
     let issuer = context.imports.issuer.get_or_insert_default();
-    let lifetime = gift.grant.max_lifetime().unwrap_or(config.gift_lifetime);
-    let claims = Claims {
-        object: reference.object.or_else(|| context.peer.create_object_id(PROMISED_OBJECT_NUMBER))?,
-        issuer: info.remote_session,
-        reference: reference.route?.number,
-        recipient,
-        serial: Serial(issuer.issued.count),
-        fence: *fence,
-        issued_at: context.link.estimate_peer_time(),
-        ttl: config.certificate_ttl.min(info.limits.certificate_ttl),
-        grant: gift.grant.clone().lifetime(lifetime.saturating_sub(now - *made_at)),
-        revokers: gift.revokers.clone(),
-        expected_delay: issuer.estimate_delay(recipient, now, gift.is_lazy),
-    };
-    issuer.record_certificate(&claims);
+    let create_signer = || Arc::new(Signer::new(context.peer.node_id, info, context.link.get_features(), config));
+    let signer = issuer.signer.get_or_insert_with(create_signer);
+    signer.set_clock(now, Some(context.link.estimate_peer_time()));
+    let object_number = reference.object.map_or(PROMISED_OBJECT_NUMBER, |object| object.number);
+    let subject = Subject { object_number, reference: reference.route?.number };
+    let mut new = signer.sign(fenced, subject, recipient, now)?;
+    let claims = &new.certificate.claims;
     if claims.names_promise() {
         issuer.promise_deadline = now + config.handoff_timeout;
     }
     reference.import.certificates.record(claims.expiry());
-    let (mac, addresses) = (claims.compute_mac(&info.issuing_key), info.addresses.clone());
+    if can_share && reference.import.wormhole_end.offset <= context.link.get_unacknowledged_messages().start {
+        reference.publish_gift_source(*fence, signer, subject);
+    }
     let wormhole_end = if has_wormhole { context.tables.find_wormhole_end(fenced) } else { Default::default() };
-    let wormhole = seal_wormhole(context, claims.serial, wormhole_end);
-    bind_revokers(context, &gift.revokers, Some(&claims));
+    new.certificate.wormhole = seal_wormhole(context, claims.serial, wormhole_end);
+    bind_revokers(context, &gift.revokers, Some(claims));
     context.link.counters().certificates_issued += 1;
     if context.imports.is_draining {
         report_certificates(context, true);
     }
-    let has_group_support = context.link.get_features().contains(Features::CERTIFICATE_GROUPS);
-    Some(NewCertificate { certificate: Certificate { claims, mac, addresses, wormhole }, has_group_support })
+    Some(new)
+}
+
+/// Passes the link's estimate of the host's clock to the gift sources, if there are any.
+#[inline]
+pub(super) fn update_shared_clock(context: &Context) {
+    let signer = context.imports.issuer.as_ref().and_then(|issuer| issuer.signer.as_ref());
+    if let Some(signer) = signer.filter(|signer| Arc::strong_count(signer) > 1) {
+        let host_time = (!context.link.is_peer_time_unverified()).then(|| context.link.estimate_peer_time());
+        signer.set_clock(context.now(), host_time);
+    }
+}
+
+/// Answers the first `Draining` frame. From now on the session issues each certificate itself, and reports it.
+pub(super) fn handle_drain(context: &mut Context) {
+    context.imports.entries.values().for_each(|&id| context.tables.references[id].close_gift_source());
+    report_certificates(context, has_unsent_gifts(context));
 }
 
 /// Records a gift, with the `claims` of its certificate if it has one.
@@ -131,8 +100,9 @@ pub(in crate::rpc) fn bind_revokers(context: &mut Context, ids: &[RevokerId], cl
 pub(super) fn report_certificates(context: &mut Context, has_unsent_gifts: bool) {
     let last_expiry = context.link.estimate_peer_time() + context.config().handoff_timeout;
     let unsent = has_unsent_gifts.then_some(IssuedCertificates { count: u64::MAX, last_expiry });
-    let issuer = context.imports.issuer.get_or_insert_default();
-    let checkpoints = issuer.checkpoints.iter().copied().chain([issuer.issued]).chain(unsent).collect();
+    let signer = context.imports.issuer.as_ref().and_then(|issuer| issuer.signer.as_ref());
+    let mut checkpoints = signer.map_or_else(|| vec![Default::default()], |signer| signer.list_checkpoints());
+    checkpoints.extend(unsent);
     context.imports.is_report_incomplete = has_unsent_gifts;
     context.send(&ExportFrame::Issued(IssueHistory(checkpoints)));
 }

@@ -190,6 +190,7 @@ pub(super) fn advance(context: &mut Context) -> Option<Time> {
         issuer::report_certificates(context, false);
     }
     update_suspicion(context);
+    issuer::update_shared_clock(context);
     host_clock::advance_clock_wait(context)
 }
 

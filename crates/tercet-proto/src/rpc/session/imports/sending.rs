@@ -3,7 +3,7 @@
 use super::wormhole::mark_wormhole_end;
 use super::{Context, clear_target, find_number, insert_import};
 use crate::rpc::frame::{CallFlags, CallFrame, ExportFrame};
-use crate::rpc::holder::{Call, Content, FencedGift, State};
+use crate::rpc::holder::{Call, Content, OutgoingGift, State};
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::rpc::message::{Descriptor, Message, Payload, count_descriptor_bytes};
 use crate::rpc::session::context::{StreamOwner, create_argument_terms, create_stream_terms};
@@ -14,7 +14,7 @@ use crate::{CallId, ReferenceId, RejectReason};
 ///
 /// Stops at a call with gifts and returns those. The caller must pass their descriptors to [`send_next_call`] at once.
 #[inline]
-pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Option<Vec<FencedGift>> {
+pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Option<Vec<OutgoingGift>> {
     while let Some(call) = match &mut context.imports.backoff {
         Some(backoff) => backoff.admit_next_call(context.tables, id),
         None => context.tables.references[id].calls.first_unsent(),
