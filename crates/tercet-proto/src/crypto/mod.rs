@@ -39,6 +39,15 @@ pub(crate) fn derive_secret(key: &Secret, label: &str, input: &[u8]) -> Secret {
     blake3::Hasher::new_keyed(key).update(label.as_bytes()).update(&[0]).update(input).finalize().into()
 }
 
+/// Like [`derive_secret`], for an `input` that is encoded for this purpose. One call of the hash function is faster.
+pub(crate) fn derive_from_value<'a>(key: &Secret, label: &str, input: &impl crate::wire::Wire<'a>) -> Secret {
+    let mut bytes = Vec::with_capacity(256);
+    bytes.extend_from_slice(label.as_bytes());
+    bytes.push(0);
+    input.encode(&mut bytes);
+    blake3::keyed_hash(key, &bytes).into()
+}
+
 pub(crate) fn compute_tag(key: &Secret, label: &str, input: &[u8]) -> Tag {
     let secret = derive_secret(key, label, input);
     std::array::from_fn(|index| secret[index])
@@ -82,6 +91,11 @@ impl KeyPair {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn derive_the_same_secret_from_a_value_and_from_its_bytes() {
+        assert_eq!(derive_from_value(&[1; 32], "mac", &[2; 300]), derive_secret(&[1; 32], "mac", &[2; 300]));
+    }
 
     #[test]
     fn reject_all_zero_agreement() {

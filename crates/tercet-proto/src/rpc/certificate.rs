@@ -3,11 +3,13 @@
 use std::str::FromStr;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::ids::{Fence, ReferenceNumber, RevokerId, Serial};
 use crate::config::{KIB, MAX_WORMHOLE_BYTES};
 use crate::crypto::{self, Secret, TAG_BYTES};
 use crate::text::{self, BASE32, FORMAT_VERSION, ParseError, serde_as_text};
-use crate::wire::{Malformed, Wire, decode_list, wire_struct};
+use crate::wire::{Malformed, Wire, wire_struct};
 use crate::{Address, Grant, NodeId, ObjectId, SessionId, Time, address};
 
 const SCHEME: &str = "tercet-certificate";
@@ -21,6 +23,9 @@ pub(super) const PROMISED_OBJECT_NUMBER: u64 = 0;
 /// The charge for an address or a method name, without its text.
 const ELEMENT_BYTES: usize = 32;
 
+/// Most hosts have one or two addresses, which then need no allocation.
+pub(super) type HostAddresses = SmallVec<[Address; 2]>;
+
 /// The right of one named node to obtain one reference, once, before an expiry.
 #[derive(Clone, PartialEq, Eq, derive_more::Debug, derive_more::Display)]
 #[debug("Certificate {{ claims: {claims:?}, .. }}")]
@@ -29,7 +34,7 @@ pub struct Certificate {
     pub(super) claims: Claims,
     /// Authenticates `claims`, and keys the MAC of the recipient's first handshake message.
     pub(super) mac: Secret,
-    pub(super) addresses: Vec<Address>,
+    pub(super) addresses: HostAddresses,
     /// The giver's unacknowledged bytes up to the fence, sealed for the host. May be empty.
     pub(super) wormhole: Vec<u8>,
 }
@@ -62,7 +67,7 @@ wire_struct!(Claims {
 
 impl Claims {
     pub fn compute_mac(&self, certificate_key: &Secret) -> Secret {
-        crypto::derive_secret(certificate_key, "mac", &self.encode_to_vec())
+        crypto::derive_from_value(certificate_key, "mac", self)
     }
 
     pub fn expiry(&self) -> Time {
@@ -148,14 +153,20 @@ impl Wire<'_> for Certificate {
     fn encode(&self, output: &mut Vec<u8>) {
         self.claims.encode(output);
         self.mac.encode(output);
-        self.addresses.encode(output);
+        self.addresses.len().encode(output);
+        self.addresses.iter().for_each(|address| address.encode(output));
         self.wormhole.as_slice().encode(output);
     }
 
     fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
         let (claims, mac) = (Claims::decode(input)?, Wire::decode(input)?);
-        let (addresses, wormhole) = (decode_list(input, address::MAX_ADDRESSES)?, <&[u8]>::decode(input)?);
-        let is_valid = address::is_within_limits(&addresses) && wormhole.len() <= MAX_SEALED_WORMHOLE_BYTES;
+        let (remaining_bytes, mut addresses) = (input.len(), HostAddresses::new());
+        let address_count = Some(usize::decode(input)?).filter(|&count| count <= address::MAX_ADDRESSES);
+        for _ in 0..address_count.ok_or(Malformed)? {
+            addresses.push(Address::decode(input)?);
+        }
+        let (address_bytes, wormhole) = (remaining_bytes - input.len(), <&[u8]>::decode(input)?);
+        let is_valid = address_bytes <= address::MAX_ADDRESS_BYTES && wormhole.len() <= MAX_SEALED_WORMHOLE_BYTES;
         if is_valid { Ok(Self { claims, mac, addresses, wormhole: wormhole.to_vec() }) } else { Err(Malformed) }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use super::certificate::Claims;
+use super::certificate::{Claims, HostAddresses};
 use super::frame::{IssueHistory, IssuedCertificates};
 use super::holder::FencedGift;
 use super::ids::{ReferenceNumber, Serial};
@@ -11,7 +11,7 @@ use super::node::lock;
 use crate::crypto::Secret;
 use crate::handshake::SessionInfo;
 use crate::identity::Incarnation;
-use crate::{Address, Certificate, Config, Features, NodeId, ObjectId, SessionId, Time};
+use crate::{Certificate, Config, Features, NodeId, ObjectId, SessionId, Time};
 
 /// What one recipient adds to the estimate of the host's delay: a handshake, if a hundred givers do the same.
 const DELAY_PER_GIFT: Duration = Duration::from_millis(20);
@@ -25,7 +25,7 @@ pub(super) struct Signer {
     /// The host's ID of the session.
     issuer: SessionId,
     key: Secret,
-    addresses: Vec<Address>,
+    addresses: HostAddresses,
     ttl: Duration,
     gift_lifetime: Duration,
     has_group_support: bool,
@@ -70,7 +70,7 @@ impl Signer {
             incarnation: info.incarnation,
             issuer: info.remote_session,
             key: info.issuing_key,
-            addresses: info.addresses.clone(),
+            addresses: info.addresses.as_slice().into(),
             ttl: config.certificate_ttl.min(info.limits.certificate_ttl),
             gift_lifetime: config.gift_lifetime,
             has_group_support: features.contains(Features::CERTIFICATE_GROUPS),

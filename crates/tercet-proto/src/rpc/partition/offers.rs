@@ -8,6 +8,9 @@ use crate::rpc::message::{Descriptor, GroupDescriptor};
 use crate::rpc::signer::NewCertificate;
 use crate::{SessionId, Time};
 
+/// About the hosts of a wide job.
+const MAX_RESERVED_GROUPS: usize = 448;
+
 #[derive(Default)]
 pub(super) struct OfferList {
     pub offers: Vec<Offer>,
@@ -27,6 +30,9 @@ impl OfferList {
         let (NewCertificate { certificate, has_group_support }, index) = (new, self.offers.len());
         if self.forms_groups && has_group_support {
             let key = (certificate.claims.issuer, lazy_since.is_some());
+            if self.group_indexes.is_empty() {
+                self.group_indexes.reserve(self.offers.capacity().min(MAX_RESERVED_GROUPS));
+            }
             let first_index = self.group_indexes.entry(key).or_insert(index);
             if let Some(Offer::Ready(first)) = self.offers.get_mut(*first_index)
                 && let Some(GroupDescriptor { group, offsets, .. }) = open_group(first, &certificate, lazy_since)

@@ -124,7 +124,7 @@ fn postpone_the_fallback_dial_only_for_one_of_many_recent_gifts() {
         }
         let certificate = network.issue_certificate(reference);
         let silent_addresses = vec![create_address(9).into()];
-        network.endpoints[CALLEE].redeem(Certificate { addresses: silent_addresses, ..certificate });
+        network.endpoints[CALLEE].redeem(Certificate { addresses: silent_addresses.into(), ..certificate });
         network.run_for(Duration::from_millis(300));
         assert_eq!(network.dial_counts[CALLEE] > 0, expects_dial);
         network.run_for(Duration::from_secs(5));

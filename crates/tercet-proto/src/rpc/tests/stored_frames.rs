@@ -39,7 +39,7 @@ fn create_certificate() -> Box<Certificate> {
         expected_delay: Duration::from_millis(10),
     };
     let addresses = ["192.0.2.1:7400", "[2001:db8::1]:7400", "shard.example:7400"].map(|text| text.parse().unwrap());
-    Box::new(Certificate { claims, mac: [11; 32], addresses: addresses.into(), wormhole: vec![12, 13] })
+    Box::new(Certificate { claims, mac: [11; 32], addresses: addresses.to_vec().into(), wormhole: vec![12, 13] })
 }
 
 fn create_descriptors() -> Vec<Descriptor> {
