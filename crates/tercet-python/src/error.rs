@@ -5,11 +5,11 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use pyo3::exceptions::{PyStopAsyncIteration, PyValueError};
+use pyo3::exceptions::{PyMemoryError, PyStopAsyncIteration, PyValueError};
 use pyo3::import_exception;
 use pyo3::prelude::*;
 use pyo3::types::{PyTuple, PyType};
-use tercet::{CallError, ReferenceError};
+use tercet::{CallError, LimitError, ReferenceError};
 use tercet_proto::redact_secrets;
 
 import_exception!(tercet, ApplicationError);
@@ -31,6 +31,7 @@ pub enum Error {
     Blob(String),
     BlobUnavailable(String),
     File(io::ErrorKind, String),
+    Memory(LimitError),
     Usage(&'static str),
     /// The object was created before a fork, and this process is the child.
     Inherited,
@@ -73,6 +74,7 @@ impl From<Error> for PyErr {
             Error::Blob(message) => BlobError::new_err(message),
             Error::BlobUnavailable(message) => BlobUnavailableError::new_err(message),
             Error::File(kind, message) => io::Error::new(kind, message).into(),
+            Error::Memory(error) => PyMemoryError::new_err(error.to_string()),
             Error::Usage(message) => to_value_error(message),
             Error::Inherited => ForkedProcessError::new_err(
                 "the object belongs to the parent process; a forked child must start its own Node",

@@ -183,7 +183,9 @@ impl Request {
     /// again after it. The recipient of a gift does not wait for its giver's results.
     fn wait_for_result_memory(&self) -> std::io::Result<Option<Operation>> {
         let (Ok(context), Some(memory)) = (self.context.get(), &self.result_memory) else { return Ok(None) };
-        let resumption = memory.find_resumption(context.caller()).filter(|_| !context.is_delaying_gift());
+        let resumption = memory
+            .find_resumption(context.caller())
+            .filter(|_| !context.is_delaying_gift() && !context.has_result_reservation());
         let wait = |resumption: CancellationToken| {
             Operation::spawn(async move {
                 _ = tokio::time::timeout(GIFT_CHECK_INTERVAL, resumption.cancelled()).await;
@@ -263,6 +265,16 @@ impl Context {
     ) -> PyResult<Operation> {
         let (context, options) = (self.0.get()?.clone(), create_file_options(offset, length, immutable));
         Ok(Operation::spawn(async move { ByteStream::from_opened(options.open_for_caller(&context, path).await) })?)
+    }
+
+    /// Waits until the node has memory for a result of `byte_count` bytes, and keeps it for this call. The method is then
+    /// never suspended, and its result is not discarded. Raises `MemoryError` if the wait ends without that memory.
+    fn reserve_result(&self, byte_count: usize) -> PyResult<Operation> {
+        let context = self.0.get()?.clone();
+        Ok(Operation::spawn(async move {
+            context.reserve_result(byte_count).await.map_err(Error::Memory)?;
+            Ok(NONE)
+        })?)
     }
 
     /// Waits until `is_cancelled` is true.

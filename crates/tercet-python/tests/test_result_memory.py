@@ -54,6 +54,41 @@ async def test_containers_that_wait_for_their_caller_are_limited(client: tercet.
     assert max(store.waiting_counts) <= 16, "the results must fit `max_buffered_bytes`"
 
 
+class ReservingStore:
+    """Records the node's memory whenever a method has reserved its result."""
+
+    def __init__(self, node: tercet.Node) -> None:
+        self.node = node
+        self.buffered_bytes: list[int] = []
+        self.barrier = asyncio.Barrier(CALL_COUNT)
+
+    @tercet.method(concurrent=True)
+    async def get_async(self, context: tercet.Context, length: int) -> bytearray:
+        await self.barrier.wait()
+        await context.reserve_result(length)
+        self.buffered_bytes.append(self.node.get_statistics()["buffered_bytes"])
+        return bytearray(length)
+
+    @tercet.method
+    def get_blocking(self, context: tercet.Context, length: int) -> bytearray | str:
+        try:
+            context.reserve_result(length).wait()
+        except MemoryError as error:
+            return str(error)
+        return bytearray(length)
+
+
+async def test_reserved_results_stay_within_the_share_of_their_caller(client: tercet.Node) -> None:
+    async with tercet.Node("127.0.0.1:0", config=CONFIG) as host:
+        store = ReservingStore(host)
+        reference = await client.connect(host.publish("store", host.host(store)))
+        results = await asyncio.gather(*(reference.get_async(length=1 << 20) for _ in range(CALL_COUNT)))
+        assert results == [bytes(1 << 20)] * CALL_COUNT
+        assert 1 << 20 <= min(store.buffered_bytes) <= max(store.buffered_bytes) < 8 << 20
+        assert await reference.get_blocking(length=100) == bytes(100)
+        assert "max_message_bytes" in await reference.get_blocking(length=1 << 30)
+
+
 class Holder(tercet.Interceptor):
     """Keeps the result of `get` from the node."""
 

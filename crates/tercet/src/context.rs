@@ -13,7 +13,7 @@ use tokio_stream::wrappers::WatchStream;
 
 use crate::prerequisites::PrerequisiteTable;
 use crate::shared::Shared;
-use crate::{Metadata, Node, NodeId, RequestError};
+use crate::{LimitError, Metadata, Node, NodeId, RequestError};
 
 /// The caller, metadata, deadline and cancellation state of a call.
 ///
@@ -76,6 +76,29 @@ impl Context {
         _ = self.lifetime.0.status.subscribe().wait_for(|status| status.is_cancelled).await;
     }
 
+    /// Waits until the node has memory for a result of `byte_count` bytes, and keeps it for this call.
+    ///
+    /// Call it before the method takes a lock or builds a large result. The node then never suspends the handler, does not
+    /// exceed `max_buffered_bytes` for its result, and does not discard that result if the caller falls silent. A caller's
+    /// reservations share `max_buffered_bytes_per_peer`, so do not hold one while you wait for another of its calls.
+    ///
+    /// It fails if `byte_count` exceeds `max_message_bytes`, and if the wait must end without memory: the call is cancelled,
+    /// its session has ended, or a gift or a detached call waits behind a caller that reads nothing. The method may still
+    /// return a result, which is treated like any other.
+    ///
+    /// ```
+    /// # struct Store(tokio::sync::Mutex<Vec<u8>>);
+    /// # impl Store {
+    /// async fn read(&self, context: tercet::Context, length: usize) -> Result<Vec<u8>, String> {
+    ///     context.reserve_result(length).await.map_err(|error| error.to_string())?;
+    ///     Ok(self.0.lock().await.iter().copied().take(length).collect())
+    /// }
+    /// # }
+    /// ```
+    pub async fn reserve_result(&self, byte_count: usize) -> Result<(), LimitError> {
+        crate::driver::reserve_result(self, byte_count).await
+    }
+
     /// Checks that a call which a [`DynamicObject`](crate::DynamicObject) has queued for its own executor may still start.
     ///
     /// Call it just before the method, and return its error instead of running the method. It fails if the reference was
@@ -102,6 +125,12 @@ impl Context {
     #[doc(hidden)]
     pub fn is_delaying_gift(&self) -> bool {
         self.node.shared().lock().endpoint.request(self.request_id).is_delaying_gift()
+    }
+
+    /// Whether [`reserve_result`](Self::reserve_result) has succeeded. For the Python package, likewise.
+    #[doc(hidden)]
+    pub fn has_result_reservation(&self) -> bool {
+        self.node.shared().lock().endpoint.request(self.request_id).has_result_reservation()
     }
 
     /// Returns the node that hosts the object, for example to host another object.

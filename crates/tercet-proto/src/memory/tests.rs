@@ -2,8 +2,9 @@
 
 use super::*;
 use crate::config::{KIB, MIB};
+use crate::io::SessionKey;
 use crate::memory::quota::tests::create_node_id;
-use crate::{Config, Limit};
+use crate::{Config, Limit, Time};
 
 /// Returns an account that has grown in steps of `step_bytes` until it was refused or held 32 MiB.
 fn fill_account(quota: &Quota, step_bytes: usize) -> MemoryAccount {
@@ -72,4 +73,88 @@ fn move_the_charge_with_the_account() {
     account.set(Category::Frames, MIB);
     account.set_quota(&branch);
     assert_eq!([&root, &branch].map(|quota| quota.usage(Resource::Bytes)), [MIB; 2]);
+}
+
+/// A session that takes memory from the pools. Its index is its partition.
+struct Receiver {
+    account: MemoryAccount,
+    waiter: Option<Waiter>,
+    index: u8,
+}
+
+impl Receiver {
+    fn new(root: &Quota, index: u8) -> Self {
+        Self { account: MemoryAccount::new(root), waiter: None, index }
+    }
+
+    fn acquire(&mut self, pool: Pool, byte_count: usize) -> bool {
+        let session = (self.index, SessionKey::LOOPBACK);
+        self.account.acquire(Time::ZERO, (pool, byte_count), session, &mut self.waiter).is_ok()
+    }
+}
+
+/// Returns a node of the default size, and accounts that leave `free_bytes` of what pools can borrow.
+fn create_full_node(category: Category, free_bytes: usize) -> (Quota, Vec<MemoryAccount>) {
+    let root = Quota::new(&Config::default());
+    // Many holders make the guaranteed share small.
+    let mut accounts: Vec<_> = (0..896).map(|_| MemoryAccount::new(&root)).collect();
+    accounts[free_bytes / MIB..].iter_mut().for_each(|account| account.set(category, MIB));
+    (root, accounts)
+}
+
+fn select_waiter(root: &Quota) -> Option<u8> {
+    root.is_wake_due().then(|| root.select_waiters()[Pool::Arguments as usize])?.map(|(index, _)| index)
+}
+
+#[test]
+fn keep_the_minimum_of_each_pool_within_the_limit_of_a_full_node() {
+    let (root, _accounts) = create_full_node(Category::SendStreams, 0);
+    let mut receivers = Vec::new();
+    for pool in [Pool::Arguments, Pool::Results] {
+        let admissions = [0, 1, 2, 3].map(|index| {
+            let mut receiver = Receiver::new(&root, index);
+            let is_admitted = receiver.acquire(pool, 16 * MIB);
+            receivers.push(receiver);
+            is_admitted
+        });
+        assert_eq!(admissions, [true, true, true, false], "pool={pool:?}");
+    }
+    assert_eq!(root.usage(Resource::Bytes), 992 * MIB);
+    assert!(MemoryAccount::new(&root).check_pool(Pool::Outgoing, MIB).is_err());
+}
+
+#[test]
+fn wake_one_waiter_at_a_time_in_order_and_let_no_newcomer_pass() {
+    let (root, mut accounts) = create_full_node(Category::IncomingCalls, 0);
+    let mut receivers = [0, 1, 2].map(|index| Receiver::new(&root, index));
+    assert!(!receivers[0].acquire(Pool::Arguments, MIB) && !receivers[1].acquire(Pool::Arguments, MIB));
+    assert_eq!(select_waiter(&root), None);
+    accounts.truncate(894);
+    assert!(!receivers[2].acquire(Pool::Arguments, MIB));
+    for index in [0, 1] {
+        assert_eq!([select_waiter(&root), select_waiter(&root)], [Some(index), None]);
+        assert!(receivers[usize::from(index)].acquire(Pool::Arguments, MIB));
+    }
+    assert_eq!(select_waiter(&root), None);
+}
+
+#[test]
+fn serve_small_demands_first_without_starving_a_large_one() {
+    let (root, mut accounts) = create_full_node(Category::IncomingCalls, MIB);
+    let mut large = Receiver::new(&root, 0);
+    assert!(!large.acquire(Pool::Arguments, 16 * MIB));
+    let passes = || Receiver::new(&root, 1).acquire(Pool::Arguments, MIB);
+    let pass_count = std::iter::repeat_with(passes).take(100).take_while(|&has_passed| has_passed).count();
+    assert_eq!(pass_count, 30);
+    accounts.truncate(881);
+    assert_eq!(select_waiter(&root), Some(0));
+}
+
+#[test]
+fn let_no_waiter_delay_others_because_of_what_it_holds() {
+    let (root, _accounts) = create_full_node(Category::IncomingCalls, 64 * MIB);
+    let mut greedy = Receiver::new(&root, 0);
+    greedy.account.set(Category::IncomingCalls, 32 * MIB);
+    assert!(!greedy.acquire(Pool::Arguments, 16 * MIB));
+    assert!((0..100).all(|_| Receiver::new(&root, 1).acquire(Pool::Arguments, 16 * MIB)));
 }

@@ -176,6 +176,8 @@ pub enum Event {
     RequestDeadlineChanged(RequestId, Option<Time>),
     /// [`RequestHandle::poll_reply_capacity`](crate::RequestHandle::poll_reply_capacity) may be ready.
     RequestResumed(RequestId),
+    /// [`RequestHandle::poll_result_reservation`](crate::RequestHandle::poll_result_reservation) may be ready.
+    ReservationChanged(RequestId),
     /// This node dropped or refused an incoming call. Enabled by `Endpoint::report_dropped_calls`.
     #[doc(hidden)]
     CallDropped {

@@ -64,6 +64,8 @@ pub(crate) enum ChannelKind {
 pub(crate) enum PayloadKind {
     Arguments,
     Result,
+    /// An outgoing result that is never discarded.
+    ReservedResult,
 }
 
 /// The end of a channel, which returns its `owner`.

@@ -197,9 +197,10 @@ impl Application {
                 unreachable!("the application watches no timings")
             }
             Event::Revoked { revoker, result } => self.end_revocation(world, revoker, result),
-            Event::RequestCancelled(_) | Event::RequestDeadlineChanged(..) | Event::RequestResumed(_) => {
-                world.timeline.count_variant("event", &event)
-            }
+            Event::RequestCancelled(_)
+            | Event::RequestDeadlineChanged(..)
+            | Event::RequestResumed(_)
+            | Event::ReservationChanged(_) => world.timeline.count_variant("event", &event),
         }
     }
 

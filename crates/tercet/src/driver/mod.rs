@@ -69,6 +69,7 @@ pub(crate) use self::starvation::CallTimer;
 use self::starvation::StarvationDetector;
 pub use self::supervisor::ShutdownReport;
 pub(crate) use self::supervisor::Supervisor;
+pub(crate) use self::throttled::reserve_result;
 use self::timer::Timer;
 use self::turn::Turn;
 use self::watchdog::Heartbeat;

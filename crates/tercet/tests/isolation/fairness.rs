@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
-use tercet::{Bytes, CallError, Config, Node, RejectReason, Remote};
+use tercet::{Bytes, CallError, Config, Context, Node, RejectReason, Remote};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
@@ -14,11 +14,14 @@ use crate::harness::*;
 
 #[tercet::interface(concurrent)]
 trait LockedStore {
-    async fn read(&self, length: usize) -> Bytes;
+    async fn read(&self, context: Context, length: usize, reserves: bool) -> Bytes;
 }
 
 impl LockedStore for Mutex<()> {
-    async fn read(&self, length: usize) -> Bytes {
+    async fn read(&self, context: Context, length: usize, reserves: bool) -> Bytes {
+        if reserves {
+            context.reserve_result(length).await.unwrap();
+        }
         let _guard = self.lock().await;
         sleep(Duration::from_millis(1)).await;
         vec![7; length].into()
@@ -27,7 +30,7 @@ impl LockedStore for Mutex<()> {
 
 /// A paused caller reads 20 results of 200 KiB, of which its share holds five. Returns whether another caller has got the
 /// lock before the paused one became suspect and lost results.
-async fn is_lock_passed_on(max_buffered_bytes: usize) -> bool {
+async fn is_lock_passed_on(max_buffered_bytes: usize, reserves: bool) -> bool {
     let limits = Config { max_buffered_bytes_per_peer: MIB, max_message_bytes: MIB / 4, ..Config::default() };
     let host = Peer::start(Config { max_buffered_bytes, ..limits }).await;
     let (machine, lock) = (Machine::start(), Arc::new(Mutex::new(())));
@@ -35,24 +38,31 @@ async fn is_lock_passed_on(max_buffered_bytes: usize) -> bool {
     let slow_store: LockedStoreRef = machine.start_peer().await.node.connect(&uri).await.unwrap();
     let store: LockedStoreRef = Node::builder().start().await.unwrap().connect(&uri).await.unwrap();
     let guard = lock.lock().await;
-    let slow_calls = Vec::from_iter((0..20).map(|_| slow_store.read(200 * KIB)));
+    let slow_calls = Vec::from_iter((0..20).map(|_| slow_store.read(200 * KIB, reserves)));
     wait_until(|| host.node.statistics().counters.calls_handled == 20).await;
     let pause = machine.pause().await;
     drop(guard);
-    store.read(1).await.unwrap();
+    store.read(1, reserves).await.unwrap();
     drop(pause);
     try_join_all(slow_calls).await.is_ok()
 }
 
 #[test]
 fn throttled_handlers_do_not_keep_a_lock_from_another_caller() {
-    run_alone(async { assert!(is_lock_passed_on(Config::default().max_buffered_bytes).await) });
+    run_alone(async { assert!(is_lock_passed_on(Config::default().max_buffered_bytes, false).await) });
 }
 
 #[test]
 #[should_panic(expected = "the lock stayed with the throttled handlers")]
 fn throttled_handlers_do_not_keep_a_lock_when_memory_is_short() {
-    run_alone(async { assert!(is_lock_passed_on(4 * MIB).await, "the lock stayed with the throttled handlers") });
+    run_alone(async {
+        assert!(is_lock_passed_on(4 * MIB, false).await, "the lock stayed with the throttled handlers")
+    });
+}
+
+#[test]
+fn handlers_that_reserve_their_results_keep_no_lock_when_memory_is_short() {
+    run_alone(async { assert!(is_lock_passed_on(4 * MIB, true).await) });
 }
 
 #[test]

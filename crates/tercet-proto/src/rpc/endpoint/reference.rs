@@ -41,7 +41,10 @@ impl<'a> ReferenceHandle<'a> {
             tables.outbox.push(Task::InterruptCall(peer, ids.0));
         }
         if let byte_count @ MAX_UNCHARGED_BYTES.. = self.partition.tables.budgets.usage(peer).unsent_bytes {
-            self.partition.update_context(peer, |context| context.peer.account.set(OutgoingCalls, byte_count));
+            self.partition.update_session(peer, |session| {
+                let reserved_bytes = session.dispatcher.throttle.reserved_bytes();
+                session.context.peer.account.set(OutgoingCalls, byte_count + reserved_bytes);
+            });
         }
         Ok(ids)
     }

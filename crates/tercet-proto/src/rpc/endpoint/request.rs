@@ -68,6 +68,22 @@ impl RequestHandle<'_> {
         poll.unwrap_or(Poll::Ready(()))
     }
 
+    /// Reserves memory for a result of up to `byte_count` bytes, which is then neither delayed nor discarded. While it is
+    /// pending, [`Event::ReservationChanged`] follows. It fails instead without `may_wait`.
+    pub fn poll_result_reservation(&mut self, byte_count: usize, may_wait: bool) -> Poll<Result<(), LimitError>> {
+        let poll =
+            self.partition.update_session(self.id.session, |ActiveSession { exports, dispatcher, context, .. }| {
+                dispatcher.throttle.poll_reservation(context, exports, (self.id.call, byte_count), may_wait)
+            });
+        poll.unwrap_or(Poll::Ready(Ok(())))
+    }
+
+    /// Whether [`RequestHandle::poll_result_reservation`] has succeeded.
+    pub fn has_result_reservation(&mut self) -> bool {
+        let RequestId { session, call } = self.id;
+        self.partition.with_session(session, |session| session.dispatcher.throttle.has_reservation(call)) == Some(true)
+    }
+
     /// Whether the call blocks its reference, and a confirmed gift of another session waits for that.
     pub fn is_delaying_gift(&mut self) -> bool {
         let RequestId { session, call } = self.id;

@@ -351,7 +351,10 @@ impl ActiveSession<'_> {
             + self.exports.ledger.byte_count()
             + self.exports.count_drop_bytes();
         [
-            (Category::OutgoingCalls, tables.budgets.usage(link.key()).unsent_bytes),
+            (
+                Category::OutgoingCalls,
+                tables.budgets.usage(link.key()).unsent_bytes + self.dispatcher.throttle.reserved_bytes(),
+            ),
             (Category::IncomingCalls, usage.charged_bytes - usage.missing_bytes),
             (Category::Frames, frame_bytes),
         ]

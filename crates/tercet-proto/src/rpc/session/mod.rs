@@ -14,6 +14,7 @@ mod export;
 mod exports;
 pub(super) mod imports;
 mod peer;
+mod reserved_results;
 mod silent_caller;
 mod silent_giver;
 mod throttle;

@@ -45,6 +45,10 @@ impl FlushPlan {
         self.due.retain(is_queued);
     }
 
+    pub fn is_due(&self, reference: ReferenceNumber) -> bool {
+        self.due.iter().any(|last_call| last_call.reference == reference)
+    }
+
     /// Returns an export whose next call must start now.
     pub fn find_ready(&self, table: &Exports) -> Option<ReferenceNumber> {
         if table.usage().running_count as usize >= self.max_running_count {

@@ -3,6 +3,8 @@
 //! While the unacknowledged replies exceed the session's share, no call starts, and the handlers of methods with large
 //! results are not polled. Nor does a call start while `max_concurrent_calls_per_peer` handlers run.
 //!
+//! A handler that has reserved memory for its result is exempt: it has waited for that memory itself.
+//!
 //! Once the gift of another session has waited for [`MAX_GIFT_DELAY`], the calls before it have twice both limits, as that
 //! session has limits of its own. If no reply has been acknowledged for as long, they start whatever their results take.
 
@@ -11,12 +13,13 @@ use std::task::Poll;
 use std::time::Duration;
 
 use super::call_queue::Schedule;
+use super::reserved_results::{ReservedResults, acquire_outgoing_bytes};
 use super::silent_caller::FlushPlan;
 use super::silent_giver::interrupt_handlers;
 use super::{Context, Exports};
 use crate::config::KIB;
 use crate::lazy_box::{Empty, LazyBox};
-use crate::memory::Pool;
+use crate::memory::{Pool, Waiter};
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::{Event, Limit, LimitError, MethodName, Time};
 
@@ -26,6 +29,7 @@ const MIN_REPLY_BYTES: usize = 16 * KIB;
 pub(super) const LARGE_REPLY_BYTES: usize = 8 * KIB;
 const MAX_LARGE_METHODS: usize = 16;
 const MAX_PREFERRED_EXPORTS: usize = 16;
+/// Between two resumed handlers that return nothing, and between two checks of the gifts and detached calls that wait.
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_GIFT_DELAY: Duration = Duration::from_secs(2);
 
@@ -46,10 +50,19 @@ struct Backlog {
     suspended: VecDeque<CallName>,
     /// Present while the session is congested and its peer suspect.
     flush_plan: Option<FlushPlan>,
+    reserved: ReservedResults,
+    /// Present while a reservation or the next call waits for the node's memory.
+    waiter: Option<Waiter>,
 }
 
 impl Empty for Backlog {
-    const EMPTY: &'static Self = &Self { large_methods: VecDeque::new(), suspended: VecDeque::new(), flush_plan: None };
+    const EMPTY: &'static Self = &Self {
+        large_methods: VecDeque::new(),
+        suspended: VecDeque::new(),
+        flush_plan: None,
+        reserved: ReservedResults::new(),
+        waiter: None,
+    };
 }
 
 struct GiftDelay {
@@ -108,7 +121,7 @@ impl Throttle {
 
     pub fn poll_reply_capacity(&mut self, context: &mut Context, table: &mut Exports, name: CallName) -> Poll<()> {
         self.update(context, table);
-        if !self.suspends_handlers(context) {
+        if !self.suspends_handlers(context) || self.has_reservation(name) {
             return Poll::Ready(());
         }
         let schedule = table.update_running_call(context, name, |call| {
@@ -121,12 +134,58 @@ impl Throttle {
         if schedule == Some(Schedule::Suspended) { Poll::Pending } else { Poll::Ready(()) }
     }
 
+    pub fn reserved_bytes(&self) -> usize {
+        self.backlog.reserved.byte_count()
+    }
+
+    pub fn has_reservation(&self, name: CallName) -> bool {
+        self.backlog.reserved.is_granted(name)
+    }
+
+    pub fn poll_reservation(
+        &mut self,
+        context: &mut Context,
+        table: &mut Exports,
+        (name, byte_count): (CallName, usize),
+        may_wait: bool,
+    ) -> Poll<Result<(), LimitError>> {
+        Limit::MessageBytes.check(byte_count, context.config().max_message_bytes)?;
+        context.peer.account.check_capacity(byte_count)?;
+        // A call that has been answered has no further result.
+        let Some(schedule) = table.update_running_call(context, name, |call| call.schedule) else {
+            return Poll::Ready(Ok(()));
+        };
+        self.backlog.reserved.request(name, byte_count);
+        self.grant_reservations(context, table);
+        let Some(limit) = self.backlog.reserved.limit.filter(|_| !self.has_reservation(name)) else {
+            return Poll::Ready(Ok(()));
+        };
+        if may_wait && !self.ends_wait(context, name, schedule) {
+            return Poll::Pending;
+        }
+        self.backlog.reserved.release(name);
+        Poll::Ready(Err(limit))
+    }
+
+    /// Returns the bytes that the call had reserved for its result.
+    #[inline]
+    pub fn release_reservation(&mut self, name: CallName) -> Option<usize> {
+        let reserved = &self.backlog.reserved;
+        (reserved.has_requests() || reserved.is_granted(name)).then(|| self.backlog.reserved.release(name))?
+    }
+
     /// Resumes what the throttle has stopped. Returns when to call it again.
     #[inline]
     pub fn advance(&mut self, context: &mut Context, table: &mut Exports) -> Time {
-        let has_room = self.update(context, table);
-        if self.is_congested || self.backlog.flush_plan.is_some() {
+        self.update(context, table);
+        let backlog = &*self.backlog;
+        if self.is_congested
+            || backlog.flush_plan.is_some()
+            || backlog.waiter.is_some()
+            || backlog.reserved.has_requests()
+        {
             self.advance_flush(context, table);
+            self.advance_memory_wait(context, table);
         }
         // Each resumed handler may add a large reply, so each change of the session resumes only one.
         if !self.backlog.suspended.is_empty()
@@ -140,9 +199,10 @@ impl Throttle {
             resume_call(context, table, name, Schedule::Normal);
         }
         self.delay.iter_mut().for_each(|delay| delay.forced.clear());
-        // Nothing reports that other sessions have freed memory, or that a resumed handler has gone back to waiting.
+        // Nothing reports that a resumed handler has gone back to waiting.
+        let can_resume = !self.backlog.suspended.is_empty() && !self.suspends_handlers(context);
         let deadline =
-            if has_room && self.backlog.suspended.is_empty() { Time::MAX } else { context.now() + RETRY_INTERVAL };
+            if can_resume || self.backlog.flush_plan.is_some() { context.now() + RETRY_INTERVAL } else { Time::MAX };
         if table.delaying_gifts().is_empty() {
             self.delay = None;
             return deadline;
@@ -151,7 +211,52 @@ impl Throttle {
             self.delay.get_or_insert_with(|| Box::new(GiftDelay { since, forced: Vec::new() }));
         }
         self.expedite_gifts(context, table);
+        let deadline = if self.stalled_since.is_some() { context.now() + RETRY_INTERVAL } else { deadline };
         deadline.min(interrupt_handlers(context, table))
+    }
+
+    /// Grants reservations, ends the waits that must end, and keeps the session in the pool's queue while it lacks memory.
+    #[cold]
+    fn advance_memory_wait(&mut self, context: &mut Context, table: &mut Exports) {
+        self.grant_reservations(context, table);
+        if self.backlog.flush_plan.is_some() || context.peer.is_ended() {
+            for name in self.backlog.reserved.list_requests() {
+                if self.ends_wait(context, name, Schedule::Normal) {
+                    context.tables.outbox.emit(Event::ReservationChanged(context.create_request_id(name)));
+                }
+            }
+        }
+        if self.backlog.reserved.has_requests() && self.backlog.waiter.is_some() {
+            return;
+        }
+        if !self.is_congested || count_reply_bytes(context) >= context.config().max_buffered_bytes_per_peer {
+            if self.backlog.waiter.is_some() {
+                self.backlog.waiter = None;
+            }
+        } else if acquire_outgoing_bytes(context, 0, &mut self.backlog.waiter).is_ok() {
+            // Another partition has just released memory.
+            context.tables.outbox.schedule_session(context.link.key());
+        }
+    }
+
+    fn grant_reservations(&mut self, context: &mut Context, table: &mut Exports) {
+        while self.backlog.reserved.has_requests() {
+            let Backlog { reserved, waiter, .. } = &mut *self.backlog;
+            if !table.delaying_gifts().is_empty() {
+                reserved.prioritize(|name| table.delaying_gifts().contains(&name.reference));
+            }
+            let Some(name) = reserved.grant_next(context, count_reply_bytes(context), waiter) else { return };
+            if table.update_running_call(context, name, |call| call.schedule) == Some(Schedule::Suspended) {
+                resume_call(context, table, name, Schedule::Normal);
+            }
+        }
+    }
+
+    /// Whether a handler must go on without its reservation, because more than its own caller waits for it.
+    fn ends_wait(&self, context: &Context, name: CallName, schedule: Schedule) -> bool {
+        matches!(schedule, Schedule::Forced | Schedule::Flushed)
+            || context.peer.is_ended()
+            || self.backlog.flush_plan.as_ref().is_some_and(|plan| plan.is_due(name.reference))
     }
 
     #[cold]
@@ -228,13 +333,15 @@ fn resume_call(context: &mut Context, table: &mut Exports, name: CallName, sched
     if previous == Some(Schedule::Suspended) {
         context.tables.outbox.emit(Event::RequestResumed(context.create_request_id(name)));
     }
+    if schedule == Schedule::Forced && previous.is_some_and(|previous| previous != schedule) {
+        context.tables.outbox.emit(Event::ReservationChanged(context.create_request_id(name)));
+    }
 }
 
 /// Checks that the session's unacknowledged replies are below `multiple` times its share.
 #[inline]
 pub(super) fn check_reply_memory(context: &Context, multiple: usize) -> Result<(), LimitError> {
-    // The buffer of the message channel takes up to twice its unacknowledged bytes.
-    let byte_count = 2 * context.link.count_message_bytes() + context.streams.payload_bytes();
+    let byte_count = count_reply_bytes(context);
     if byte_count < MIN_REPLY_BYTES {
         return Ok(());
     }
@@ -243,4 +350,10 @@ pub(super) fn check_reply_memory(context: &Context, multiple: usize) -> Result<(
         return Limit::BufferedBytesPerPeer.check(byte_count + 1, maximum);
     }
     context.peer.account.check_pool(Pool::Outgoing, 0)
+}
+
+#[inline]
+fn count_reply_bytes(context: &Context) -> usize {
+    // The buffer of the message channel takes up to twice its unacknowledged bytes.
+    2 * context.link.count_message_bytes() + context.streams.payload_bytes()
 }

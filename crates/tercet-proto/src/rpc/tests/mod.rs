@@ -20,6 +20,7 @@ mod order;
 mod pipelines;
 mod prerequisites;
 mod replays;
+mod reserved_results;
 mod restoration;
 mod retention;
 mod sessions;

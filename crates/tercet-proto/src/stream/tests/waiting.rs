@@ -211,7 +211,7 @@ fn is_received_beside(category: Category, kind: PayloadKind) -> bool {
     other_account.set(category, 14 * MIB);
     pair.receiver.account.set_quota(&quota);
     match kind {
-        PayloadKind::Result => pair.send_result(MIB),
+        PayloadKind::Result | PayloadKind::ReservedResult => pair.send_result(MIB),
         PayloadKind::Arguments => pair.sender.send_payload(&mut pair.receiver, kind, 1, MIB),
     }
     pair.advance_time(SECOND);

@@ -27,6 +27,10 @@ impl ActiveSession<'_> {
     ) -> Option<()> {
         let Self { exports, dispatcher, context, .. } = self;
         let is_large = result.as_ref().is_ok_and(|reply| estimate_reply_bytes(reply, &offers) > LARGE_REPLY_BYTES);
+        // A result may exceed its reservation by what any result may have, which covers its encoding.
+        let is_reserved = dispatcher.throttle.release_reservation(name).is_some_and(|byte_count| {
+            result.as_ref().is_ok_and(|reply| estimate_reply_bytes(reply, &offers) <= byte_count + LARGE_REPLY_BYTES)
+        });
         let (mut call, reply, rights) = exports.update(context, name.reference, |export, context| {
             let is_blocking = export.queue.blocking_call().is_some_and(|call| call.position == name.position);
             let mut call = export.queue.finish(name.position)?;
@@ -39,7 +43,7 @@ impl ActiveSession<'_> {
                     // Nothing else limits the number of a flush's small results.
                     let is_excess = call.schedule == Schedule::Flushed && check_reply_memory(context, 2).is_err();
                     let admission = if is_large || (is_excess && offers.is_empty()) {
-                        admit_large_reply(context, &call, reply, !offers.is_empty())
+                        admit_large_reply(context, &call, reply, !offers.is_empty(), is_reserved)
                     } else {
                         Ok(())
                     };
@@ -55,7 +59,8 @@ impl ActiveSession<'_> {
         if let Some(reply) = reply {
             let references =
                 rights.map_or(Vec::new(), |rights| exports.describe_result(context, &mut call, offers, &rights));
-            send_reply(context, name, &call, reply, references);
+            let kind = if is_reserved { PayloadKind::ReservedResult } else { PayloadKind::Result };
+            send_reply(context, name, &call, (reply, kind), references);
         } else {
             offers.into_iter().for_each(|offer| context.tables.discard_offer(offer));
         }
@@ -83,7 +88,7 @@ fn send_reply(
     context: &mut Context,
     name: CallName,
     call: &IncomingCall,
-    reply: &mut OutgoingMessage,
+    (reply, kind): (&mut OutgoingMessage, PayloadKind),
     references: Vec<Descriptor>,
 ) {
     let payload = Payload::new(&reply.payload, |length| context.link.admit_message(length));
@@ -99,7 +104,7 @@ fn send_reply(
     }
     if has_payload_channel {
         let payload = std::mem::take(&mut reply.payload).into();
-        context.open_channel(ChannelKind::SendPayload(payload, PayloadKind::Result), terms, StreamOwner::Reply);
+        context.open_channel(ChannelKind::SendPayload(payload, kind), terms, StreamOwner::Reply);
     }
 }
 
@@ -154,6 +159,7 @@ fn admit_large_reply(
     call: &IncomingCall,
     reply: &mut OutgoingMessage,
     has_gifts: bool,
+    is_reserved: bool,
 ) -> Result<(), CallError> {
     let has_attachments = has_gifts || !reply.streams.is_empty();
     if context.peer.is_ended() || (!call.terms.needs_result() && !has_attachments) {
@@ -162,6 +168,7 @@ fn admit_large_reply(
         return Ok(());
     }
     let multiple = match call.schedule {
+        _ if is_reserved => return Ok(()),
         _ if context.link.is_suspect() => 1,
         _ if context.link.is_unresponsive() && context.peer.account.check_retention().is_err() => 1,
         Schedule::Forced => 2,
