@@ -214,7 +214,32 @@ fn end_a_preempted_call_at_both_ends_if_it_times_out() {
 
 #[test]
 fn serve_a_healthy_caller_beside_the_detached_call_of_a_silent_one() {
-    let (mut network, reference, mut other_account) = create_network();
+    serve_a_healthy_caller_beside_a_silent_one(Features::empty());
+}
+
+/// K155.
+#[test]
+#[should_panic(expected = "the silent caller keeps the memory")]
+fn serve_a_healthy_caller_beside_a_silent_one_without_preemption() {
+    serve_a_healthy_caller_beside_a_silent_one(Features::PREEMPTION);
+}
+
+#[test]
+fn refuse_uncredited_arguments_without_preemption_only_beyond_the_limit() {
+    for (other_bytes, expected_count) in [(MAX_BYTES / 8 * 7, 6), (MAX_BYTES, 1)] {
+        let (mut network, reference, mut other_account) = create_network_without(Features::PREEMPTION);
+        other_account.set(Category::IncomingCalls, other_bytes);
+        for _ in 0..10 {
+            // Its charge is a multiple of 4 KiB, so the admission of the call itself checks nothing.
+            network.start_call(reference, create_call(vec![0; 200 * KIB - 512]));
+            network.run_for(SECOND);
+        }
+        assert_eq!((get_host_usage(&network) - other_bytes) / (200 * KIB), expected_count);
+    }
+}
+
+fn serve_a_healthy_caller_beside_a_silent_one(masked_features: Features) {
+    let (mut network, reference, mut other_account) = create_network_without(masked_features);
     let healthy_reference = network.obtain_reference(CALLEE, HOST);
     start_transfer(&mut network, reference, true);
     network.isolated = Some(CALLER);

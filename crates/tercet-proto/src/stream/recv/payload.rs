@@ -388,7 +388,10 @@ impl Receivers {
         length: usize,
     ) -> Result<(), LimitError> {
         let Usage { uncredited, uncredited_payloads, .. } = self.usage();
-        let is_exempt = !can_preempt(context) && uncredited + uncredited_payloads + length <= INITIAL_CREDIT_BYTES;
+        // Complete arguments stay, so a series of them could otherwise exceed the node's limit.
+        let is_exempt = !can_preempt(context)
+            && uncredited + uncredited_payloads + length <= INITIAL_CREDIT_BYTES
+            && (kind == PayloadKind::Result || context.account.check_overdraft().is_ok());
         if !is_exempt {
             self.acquire_memory(context, kind, length, &mut None)?;
         }

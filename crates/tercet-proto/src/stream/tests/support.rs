@@ -79,6 +79,10 @@ impl End {
         link.apply(|link| operation(streams, &mut StreamContext { link, partition: 0, account, table, encode_frame }))
     }
 
+    pub fn count_preemptions(&mut self) -> u64 {
+        self.link.apply(|link| link.counters().payloads_preempted)
+    }
+
     pub fn poll_capacity(&mut self, id: StreamId) -> Poll<usize> {
         self.apply(|streams, context| streams.poll_capacity(context, id)).map(Result::unwrap)
     }

@@ -11,7 +11,7 @@ use crate::packet::ChannelId;
 use crate::stream::{PayloadKind, StreamFrame};
 use crate::transfer::Direction::{Incoming, Outgoing};
 use crate::transfer::tests::{create_keys, wait_for_grant};
-use crate::{Config, StreamError};
+use crate::{Config, StreamError, Time};
 
 #[test]
 fn time_out_a_stream_without_data_while_another_transfer_is_queued() {
@@ -179,6 +179,47 @@ fn receive_one_result_at_a_time_while_outgoing_results_fill_the_node() {
         pair.advance_time(SECOND);
         assert_eq!(pair.receiver.payload_lengths, [MIB]);
     }
+}
+
+#[test]
+fn preempt_a_sender_that_answers_but_stalls_at_doubling_intervals_and_only_for_a_waiter() {
+    let mut pair = Pair::new(&Config { max_buffered_bytes: 8 * MIB, ..Config::default() });
+    pair.sender.segment_budget = 0;
+    pair.send_result(MIB);
+    pair.advance_time(5 * SECOND);
+    assert_eq!(pair.receiver.count_preemptions(), 0);
+    let (mut other_account, mut waiter) = (MemoryAccount::new(&pair.receiver.quota), None);
+    other_account.set(Category::IncomingCalls, 4 * MIB);
+    let session = (0, pair.receiver.link.key);
+    assert!(other_account.acquire(Time::ZERO, (Pool::Arguments, MIB), session, &mut waiter).is_err());
+    let counts = [1, 4, 2, 8, 2].map(|seconds| {
+        pair.advance_time(seconds * SECOND);
+        pair.receiver.count_preemptions()
+    });
+    assert_eq!(counts, [1, 1, 2, 2, 3]);
+    pair.sender.segment_budget = usize::MAX;
+    pair.advance_time(SECOND);
+    assert_eq!(pair.receiver.payload_lengths, [MIB]);
+}
+
+#[test]
+fn receive_a_result_behind_arguments_of_the_same_session_that_wait() {
+    let mut pair = Pair::new(&Config { max_buffered_bytes: 8 * MIB, ..Config::default() });
+    let _other_account = fill_pool(&pair.receiver, Pool::Arguments);
+    pair.sender.send_payload(&mut pair.receiver, PayloadKind::Arguments, 1, MIB);
+    pair.send_result(900 * KIB);
+    pair.advance_time(SECOND);
+    assert_eq!(pair.receiver.payload_lengths, [900 * KIB]);
+}
+
+#[test]
+fn reject_the_reopening_of_a_payload_that_was_not_preempted() {
+    let mut pair = Pair::new(&Config::default());
+    pair.send_result(MIB);
+    let mut reopen = |channel| {
+        pair.receiver.apply(|streams, context| streams.handle_frame(context, StreamFrame::Reopen(ChannelId(channel))))
+    };
+    assert_eq!([reopen(1).is_ok(), reopen(2).is_ok()], [false, true]);
 }
 
 #[test]
