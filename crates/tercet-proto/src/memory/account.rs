@@ -154,7 +154,7 @@ impl MemoryAccount {
     }
 
     /// Checks that the session is within its guaranteed share, or the node within its limit.
-    pub fn check_overdraft(&self) -> Result<(), LimitError> {
+    pub fn check_guarantee_or_limit(&self) -> Result<(), LimitError> {
         if self.total() <= self.quota.compute_guarantee() { Ok(()) } else { self.quota.check_node(Resource::Bytes) }
     }
 

@@ -231,7 +231,7 @@ impl<T: 'static> Channels<T> {
     }
 
     fn grant_payloads(&mut self, context: &mut StreamContext) {
-        self.recv.serve_overtaken_streams(context);
+        self.recv.grant_deficit_credit(context);
         while self.recv.has_blocked_payloads()
             && let Some((channel, limit)) = self.recv.grant_payloads(context, &mut self.progress)
         {

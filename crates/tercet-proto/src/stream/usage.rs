@@ -17,7 +17,7 @@ pub(super) struct Usage {
     pub results: usize,
     /// The bytes of streams that no `Credit` frame covers, which use the initial credit.
     pub uncredited: usize,
-    /// The same for payloads. A receiver counts only those that no pool has admitted.
+    /// The same for payloads, each in full.
     pub uncredited_payloads: usize,
     /// The bytes that sources are about to write, or that the peer is about to deliver.
     pub expected: usize,

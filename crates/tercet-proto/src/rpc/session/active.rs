@@ -377,7 +377,8 @@ impl ActiveSession<'_> {
         let mut result = Ok(());
         if peer.account.get(Category::Frames) > previous_bytes && unlimited_bytes > MIN_CLOSABLE_BYTES {
             let maximum = tables.config.max_buffered_bytes_per_peer.max(MIN_CLOSABLE_BYTES);
-            result = Limit::BufferedBytesPerPeer.check(control_bytes, maximum).and(peer.account.check_overdraft());
+            result =
+                Limit::BufferedBytesPerPeer.check(control_bytes, maximum).and(peer.account.check_guarantee_or_limit());
         }
         let unacknowledged_since = link.get().and_then(Link::unacknowledged_since);
         if unacknowledged_since.is_some_and(|since| since + MIN_ACKNOWLEDGEMENT_WAIT <= tables.now) {

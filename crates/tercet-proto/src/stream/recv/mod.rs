@@ -193,7 +193,7 @@ impl Receivers {
     }
 
     /// Grants credit before any payload gets some, if it is the turn of the streams.
-    pub fn serve_overtaken_streams(&mut self, context: &mut StreamContext) {
+    pub fn grant_deficit_credit(&mut self, context: &mut StreamContext) {
         if self.deficit.find_due_bytes().is_some() {
             self.budget_deadline = self.grant_credit(context);
         }

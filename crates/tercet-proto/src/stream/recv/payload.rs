@@ -38,10 +38,10 @@ enum PayloadState {
     Announced,
     /// It has neither memory nor credit.
     Blocked,
-    /// Its pool has admitted it.
+    /// It has memory, and gets credit.
     Admitted,
-    /// It uses the initial credit of a sender that cannot repeat it, so no pool could refuse it.
-    Exempt,
+    /// It has memory, and uses the initial credit.
+    Uncredited,
     /// It was discarded, and its `Reopen` frame follows.
     Preempted,
 }
@@ -88,7 +88,7 @@ impl Payload {
     pub fn compute_usage(&self) -> Usage {
         let payloads = if self.has_memory() { self.length } else { 0 };
         let results = if self.kind == PayloadKind::Result { payloads } else { 0 };
-        let uncredited_payloads = if self.state == PayloadState::Exempt { self.length } else { 0 };
+        let uncredited_payloads = if self.state == PayloadState::Uncredited { self.length } else { 0 };
         Usage { payloads, results, uncredited_payloads, ..Usage::default() }
     }
 
@@ -97,7 +97,7 @@ impl Payload {
     }
 
     fn has_memory(&self) -> bool {
-        matches!(self.state, PayloadState::Admitted | PayloadState::Exempt)
+        matches!(self.state, PayloadState::Admitted | PayloadState::Uncredited)
     }
 }
 
@@ -348,7 +348,9 @@ impl Receivers {
         mut wait: Option<Box<MemoryWait>>,
     ) -> Option<()> {
         let mut waiter = wait.as_mut().and_then(|wait| wait.waiter.take());
-        let Err(limit) = self.acquire_memory(context, kind, length, &mut waiter) else { return Some(()) };
+        let Err(limit) = self.acquire_memory(context, (kind, length), self.usage().payloads, &mut waiter) else {
+            return Some(());
+        };
         if wait.is_none() {
             context.send_frame(StreamFrame::PayloadsQueued(limit));
         }
@@ -361,15 +363,16 @@ impl Receivers {
         None
     }
 
+    /// `held_bytes` are the payloads with which this one shares the peer's limit.
     fn acquire_memory(
         &mut self,
         context: &mut StreamContext,
-        kind: PayloadKind,
-        length: usize,
+        (kind, length): (PayloadKind, usize),
+        held_bytes: usize,
         waiter: &mut Option<Waiter>,
     ) -> Result<(), LimitError> {
         // One payload may exceed the peer's limit by itself.
-        if let held_bytes @ 1.. = self.usage().payloads {
+        if held_bytes > 0 {
             let maximum = context.link.config().max_buffered_bytes_per_peer;
             Limit::BufferedBytesPerPeer.check(held_bytes + length, maximum).inspect_err(|_| *waiter = None)?;
         }
@@ -388,16 +391,16 @@ impl Receivers {
         length: usize,
     ) -> Result<(), LimitError> {
         let Usage { uncredited, uncredited_payloads, .. } = self.usage();
-        // Complete arguments stay, so a series of them could otherwise exceed the node's limit.
+        // A refusal would lose the payload of a sender that cannot repeat it. But complete arguments stay in memory, so a series
+        // of them must stop at the node's limit.
         let is_exempt = !can_preempt(context)
             && uncredited + uncredited_payloads + length <= INITIAL_CREDIT_BYTES
-            && (kind == PayloadKind::Result || context.account.check_overdraft().is_ok());
+            && (kind == PayloadKind::Result || context.account.check_guarantee_or_limit().is_ok());
         if !is_exempt {
-            self.acquire_memory(context, kind, length, &mut None)?;
+            self.acquire_memory(context, (kind, length), uncredited_payloads, &mut None)?;
         }
         self.channels.update(channel, |receiver, _| receiver.initial_end = Some(length as u64));
-        let state = if is_exempt { PayloadState::Exempt } else { PayloadState::Admitted };
-        self.update_payload(channel, |payload| payload.state = state);
+        self.update_payload(channel, |payload| payload.state = PayloadState::Uncredited);
         self.update_account(context);
         Ok(())
     }

@@ -234,5 +234,5 @@ impl Ledger {
 /// Checks that a session with `record_count` records of one kind may have more.
 fn check_record_count(context: &Context, record_count: usize) -> Result<(), LimitError> {
     Limit::BufferedBytesPerPeer.check(record_count * RECORD_BYTES, context.config().max_buffered_bytes_per_peer)?;
-    context.peer.account.check_overdraft()
+    context.peer.account.check_guarantee_or_limit()
 }
