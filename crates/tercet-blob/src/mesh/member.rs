@@ -44,6 +44,10 @@ impl Member {
         Self { registration, greetings, uploader: CloseOnDrop(uploader) }
     }
 
+    pub fn source(&self) -> Option<SourceRef> {
+        self.registration.source.clone()
+    }
+
     /// Serves the complete copy until no node holds its source, or none has read for `idle_timeout`.
     pub async fn serve_copy(self, idle_timeout: Duration) {
         let Self { registration: Registration { source, membership, .. }, mut greetings, uploader } = self;
