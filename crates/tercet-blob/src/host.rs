@@ -6,11 +6,12 @@ use std::time::Duration;
 use futures_util::stream;
 use parking_lot::Mutex;
 use tercet::{ByteStream, Context, Grant, ReferenceState, Remote};
+use tokio::time::Instant;
 
 use crate::content::Content;
-use crate::mesh::{Link, Role, SourceObject, Tracker, Uploader};
+use crate::mesh::{Link, Links, Role, SourceObject, Tracker, Uploader};
 use crate::protocol::{
-    Blob, Introduction, Joined, MAX_INLINE_BYTES, MAX_PEERS, Membership, MembershipRef, OpenedBlob, SourceRef,
+    Blob, Introduction, Joined, MAX_INLINE_BYTES, MAX_PEERS, Membership, MembershipRef, OpenedBlob, Peers, SourceRef,
     TreeEntryRef,
 };
 use crate::traffic::Traffic;
@@ -92,11 +93,12 @@ impl Blob for HostedBlob {
                 return Err("`source` is not hosted by the caller".into());
             }
         }
-        let (member_id, links) = self.tracker.lock().add_member(context.caller(), location, source.clone());
+        let (member_id, links) =
+            self.tracker.lock().add_member(Instant::now(), context.caller(), location, source.clone());
         let source_lifetime = self.source_lifetime;
         let entry = MemberEntry { member_id, tracker: Arc::downgrade(&self.tracker), source_lifetime };
-        let introductions = entry.create_introductions(links);
-        Ok(Joined { member_id, membership: MembershipRef::new(context.node(), entry), introductions })
+        let peers = entry.create_introductions(links);
+        Ok(Joined { member_id, membership: MembershipRef::new(context.node(), entry), peers })
     }
 }
 
@@ -107,24 +109,24 @@ struct MemberEntry {
 }
 
 impl MemberEntry {
-    fn create_introductions(&self, links: Vec<Link<SourceRef>>) -> Vec<Introduction> {
+    fn create_introductions(&self, Links { links, is_top_level }: Links<SourceRef>) -> Peers {
         let lifetime = self.source_lifetime;
         let create_introduction = |Link::<SourceRef> { member_id, node_id, shared_depth, source }| {
             let source = source.restrict(Grant::new().lifetime(lifetime).no_onward_gifts());
             Introduction { member_id, node_id, shared_depth, lifetime, source }
         };
-        links.into_iter().map(create_introduction).collect()
+        Peers { introductions: links.into_iter().map(create_introduction).collect(), is_top_level }
     }
 }
 
 impl Membership for MemberEntry {
-    async fn introduce(&self, renewed_ids: Vec<u64>, additional_count: usize) -> Result<Vec<Introduction>, String> {
+    async fn introduce(&self, renewed_ids: Vec<u64>, additional_count: usize) -> Result<Peers, String> {
         let peer_count = renewed_ids.len().saturating_add(additional_count);
         if peer_count > MAX_PEERS {
             return Err(format!("the request names {peer_count} peers, and the limit is {MAX_PEERS}"));
         }
         let tracker = self.tracker.upgrade().ok_or("the blob is no longer hosted")?;
-        let links = tracker.lock().find_peers(self.member_id, &renewed_ids, additional_count);
+        let links = tracker.lock().find_peers(Instant::now(), self.member_id, &renewed_ids, additional_count);
         Ok(self.create_introductions(links))
     }
 }

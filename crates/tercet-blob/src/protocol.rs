@@ -52,8 +52,8 @@ pub struct Parents {
 /// A recipient's entry at the blob's host, which ends with this reference.
 #[tercet::interface(concurrent)]
 pub trait Membership {
-    /// Returns new references to the members in `renewed_ids`, and to `additional_count` other members.
-    async fn introduce(&self, renewed_ids: Vec<u64>, additional_count: usize) -> Result<Vec<Introduction>, String>;
+    /// Returns new references to the members in `renewed_ids`, and to about `additional_count` other members.
+    async fn introduce(&self, renewed_ids: Vec<u64>, additional_count: usize) -> Result<Peers, String>;
 }
 
 /// The verified pieces of one copy of a blob.
@@ -61,6 +61,8 @@ pub trait Membership {
 pub trait Source {
     /// Gives this source's node a reference to the caller's own copy.
     async fn greet(&self, context: Context, introduction: Introduction);
+    /// Tells this source's node that the caller, which is the member `member_id`, has started to import `pieces`.
+    async fn announce_import(&self, context: Context, member_id: u64, pieces: Bytes);
     /// Waits until the source has one of the missing pieces and the bandwidth to send it, or for a short timeout.
     async fn request_offer(&self, context: Context, request: OfferRequest) -> Result<Offer, String>;
     /// Returns `pieces` in ascending order. They are split at every gap and every multiple of 1 MiB, and each segment has the
@@ -99,7 +101,16 @@ pub struct Joined {
     /// The caller's entry.
     pub membership: MembershipRef,
     /// The caller's first peers.
+    pub peers: Peers,
+}
+
+/// The recipients that the host has chosen for the caller.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Peers {
+    /// At most [`MAX_PEERS`].
     pub introductions: Vec<Introduction>,
+    /// Whether the caller imports for every group that contains it, and so fetches from the host too.
+    pub is_top_level: bool,
 }
 
 /// A reference to another recipient's copy.
@@ -139,7 +150,7 @@ pub struct Offer {
     pub available: Bytes,
     /// From the blob's host, the pieces that it has sent least often.
     pub proposed: Option<Bytes>,
-    /// The lowest `shared_depth` among the source's own peers.
+    /// The lowest `shared_depth` among the source's own sources.
     pub import_depth: u8,
 }
 

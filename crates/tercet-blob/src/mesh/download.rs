@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, FusedFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use rand::Rng;
 use tercet::{CallError, ReferenceError, ReferenceState, RejectReason, Remote, StreamError};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
@@ -14,18 +15,17 @@ use super::member::{Member, Registration};
 use super::picker::SourceKey;
 use super::reads::{Read, Reads};
 use super::sources::{Source, Sources};
-use super::uploader::{ADMISSION_TIMEOUT, OFFER_TIMEOUT, Uploader};
-use super::window::Window;
+use super::uploader::{ADMISSION_TIMEOUT, OFFER_TIMEOUT, PeerMessage, Uploader};
+use super::window::{Distance, Windows};
 use crate::content::Content;
 use crate::error::flatten_result;
 use crate::piece_set::PieceSet;
-use crate::protocol::{BlobRef, EndedOffer, Introduction, Offer, OfferRequest, SourceRef, add_metadata};
+use crate::protocol::{BlobRef, EndedOffer, Introduction, Offer, OfferRequest, Peers, SourceRef, add_metadata};
 use crate::transfer::Receiver;
 use crate::{BlobError, Blobs};
 
 /// More than a source's, so that a recipient whose link is not full seldom declines an offer.
 const QUEUE_DURATION: Duration = Duration::from_millis(160);
-const MIN_WINDOW_SIZE: usize = 4;
 /// The sources share this many concurrent reads, but each may have one, and none more than `MAX_READS_PER_SOURCE`.
 const SHARED_READ_COUNT: usize = 16;
 const MAX_READS_PER_SOURCE: usize = 4;
@@ -37,6 +37,11 @@ const STARVATION_DELAY: Duration = Duration::from_millis(300);
 const AGING_INTERVAL: Duration = Duration::from_millis(500);
 /// A fetch without progress for this long asks for further peers, and fails if its host does.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// After this long without progress, even a recipient that is no gateway takes any piece from the host.
+const GATEWAY_TIMEOUT: Duration = Duration::from_secs(8);
+/// A suspended source is asked again after the time in which about this many pieces arrive, or `MAX_SUSPENSION`.
+const PIECES_PER_SUSPENSION: u32 = 16;
+const MAX_SUSPENSION: Duration = Duration::from_secs(1);
 
 /// Completes `content`. It calls `report_progress` after every change, and several times a second.
 pub(crate) async fn download_pieces(
@@ -47,7 +52,7 @@ pub(crate) async fn download_pieces(
     content: &Arc<Content>,
     mut report_progress: impl FnMut(&PieceSet) -> Result<(), BlobError>,
 ) -> Result<(), BlobError> {
-    let Member { registration, greetings, uploader } = member;
+    let Member { registration, messages, uploader } = member;
     let host_source = add_metadata(host_source, blob.call_metadata());
     let mut download = Download::start(blobs, content, uploader, registration, host_source);
     registration.leave();
@@ -69,12 +74,9 @@ pub(crate) async fn download_pieces(
                     introductions = registration.request_peers(blob, ids, count).boxed().fuse();
                 }
             }
-            result = &mut introductions, if !introductions.is_terminated() => match result {
-                Ok(introductions) => introductions.into_iter().for_each(|peer| download.add_peer(peer)),
-                Err(error) => tracing::debug!(%error, "the blob's host did not introduce any peers"),
-            },
+            result = &mut introductions, if !introductions.is_terminated() => download.handle_peers(result),
             Some((key, result)) = download.offers.next() => download.handle_offer(key, result)?,
-            Some(greeting) = greetings.recv() => download.add_peer(greeting),
+            Some(message) = messages.recv() => download.handle_message(message),
         }
     }
 }
@@ -85,10 +87,12 @@ struct Download<'a> {
     uploader: &'a Arc<Uploader>,
     registration: &'a Registration,
     sources: Sources,
-    window: Window,
+    windows: Windows,
     offers: FuturesUnordered<BoxFuture<'static, (SourceKey, Result<Offer, BlobError>)>>,
     reads: Reads,
     last_progress_at: Instant,
+    /// The mean time between recent deliveries.
+    delivery_interval: Duration,
     last_busy_at: Instant,
     next_aging_at: Instant,
 }
@@ -108,15 +112,36 @@ impl<'a> Download<'a> {
             uploader,
             registration,
             sources: Sources::new(now, content.layout().piece_count(), host_source),
-            window: Window::new(QUEUE_DURATION, MIN_WINDOW_SIZE),
+            windows: Windows::new(QUEUE_DURATION),
             offers: FuturesUnordered::new(),
             reads: Reads::default(),
             last_progress_at: now,
+            delivery_interval: Duration::ZERO,
             last_busy_at: now,
             next_aging_at: now,
         };
-        download.request_offer(now, SourceKey::Host, None);
+        download.request_offers(now);
         download
+    }
+
+    fn handle_peers(&mut self, result: Result<Peers, BlobError>) {
+        let Peers { introductions, is_top_level } = result.unwrap_or_else(|error| {
+            tracing::debug!(%error, "the blob's host did not introduce any peers");
+            Peers { introductions: Vec::new(), is_top_level: self.sources.picker.is_top_level.unwrap_or(true) }
+        });
+        self.sources.picker.is_top_level = Some(is_top_level);
+        introductions.into_iter().for_each(|peer| self.add_peer(peer));
+        self.request_offers(Instant::now());
+    }
+
+    fn handle_message(&mut self, message: PeerMessage) {
+        match message {
+            PeerMessage::Greeting(introduction) => self.add_peer(introduction),
+            PeerMessage::Import { node_id, member_id, pieces } => {
+                let overdue_at = Instant::now() + self.windows[Distance::Far].overdue_age();
+                self.sources.picker.add_import(SourceKey::Member { node_id, member_id }, pieces, overdue_at);
+            }
+        }
     }
 
     fn add_peer(&mut self, mut introduction: Introduction) {
@@ -151,7 +176,11 @@ impl<'a> Download<'a> {
             self.next_aging_at = now + AGING_INTERVAL;
             self.sources.picker.age_pieces();
         }
-        self.reads.abort_stalled(now, PEER_TIMEOUT.max(self.window.overdue_age()));
+        self.sources.picker.remove_overdue_imports(now);
+        self.reads.abort_stalled(now, |distance| PEER_TIMEOUT.max(self.windows[distance].overdue_age()));
+        for read in self.reads.iter().filter(|read| self.windows[read.distance].is_overdue(now, &read.flight)) {
+            self.sources.picker.set_punctual(read.key, false);
+        }
         self.sources.check_silence(now, OFFER_TIMEOUT + PEER_TIMEOUT);
         self.uploader.set_import_depth(self.sources.picker.find_import_depth());
         self.read_without_offers(now);
@@ -159,13 +188,28 @@ impl<'a> Download<'a> {
         Ok(())
     }
 
-    /// Asks as many of the sources that have waited longest as the window has room for.
+    /// Asks as many of the sources that have waited longest as the windows have room for.
     fn request_offers(&mut self, now: Instant) {
         let idle_sources = self.sources.iter().filter(|(key, _)| self.is_idle(now, *key));
         let mut keys = Vec::from_iter(idle_sources.map(|(key, source)| (source.requested_at, key)));
         keys.sort_unstable_by_key(|(requested_at, _)| *requested_at);
-        keys.truncate(self.window.size().saturating_sub(self.count_in_flight(now)));
-        keys.into_iter().for_each(|(_, key)| self.request_offer(now, key, None));
+        let mut free_counts = [Distance::Near, Distance::Far].map(|distance| self.count_free_pieces(now, distance));
+        for (_, key) in keys {
+            let free_count = &mut free_counts[self.sources.picker.find_distance(key) as usize];
+            if *free_count > 0 && self.needs_source(now, key) {
+                *free_count -= 1;
+                self.request_offer(now, key, None);
+            }
+        }
+    }
+
+    /// The host admits only a few callers, so a recipient whose gateways supply it does not compete with them.
+    fn needs_source(&mut self, now: Instant, key: SourceKey) -> bool {
+        key != SourceKey::Host
+            || match self.sources.picker.is_top_level {
+                None => !self.registration.has_location(),
+                Some(is_top_level) => is_top_level || !self.find_candidates(now, key).is_clear(),
+            }
     }
 
     /// Reads the pieces that a peer's pending request does not name, such as overdue ones. It would be answered only at its timeout.
@@ -178,7 +222,8 @@ impl<'a> Download<'a> {
             self.sources.iter().filter_map(|(key, source)| has_futile_request(key, source).then_some(key)),
         );
         for key in keys {
-            let pieces = self.select_pieces(now, key, self.window.size().div_ceil(SHARED_READ_COUNT), None);
+            let max_count = self.windows[self.sources.picker.find_distance(key)].size().div_ceil(SHARED_READ_COUNT);
+            let pieces = self.select_pieces(now, key, max_count, None);
             if !pieces.is_clear() {
                 self.start_read(now, key, None, pieces);
             }
@@ -192,17 +237,24 @@ impl<'a> Download<'a> {
     }
 
     fn is_idle(&self, now: Instant, key: SourceKey) -> bool {
-        self.sources.get(key).is_some_and(|source| source.pending_request.is_none()) && self.can_read(now, key)
+        let is_idle = |source: &Source| source.pending_request.is_none() && source.suspended_until <= Some(now);
+        self.sources.get(key).is_some_and(is_idle) && self.can_read(now, key)
     }
 
-    fn can_request_offer(&self, now: Instant, key: SourceKey) -> bool {
-        self.is_idle(now, key) && self.count_in_flight(now) < self.window.size()
+    fn can_request_offer(&mut self, now: Instant, key: SourceKey) -> bool {
+        self.is_idle(now, key)
+            && self.count_free_pieces(now, self.sources.picker.find_distance(key)) > 0
+            && self.needs_source(now, key)
+    }
+
+    fn is_starved(&self, now: Instant) -> bool {
+        now - self.last_busy_at >= STARVATION_DELAY
     }
 
     fn request_offer(&mut self, now: Instant, key: SourceKey, ended_offer: Option<EndedOffer>) {
         let missing = self.find_candidates(now, key);
-        let request =
-            OfferRequest { missing: missing.encode(), is_import: self.sources.picker.is_import(key), ended_offer };
+        let is_import = self.sources.picker.find_distance(key) == Distance::Far;
+        let request = OfferRequest { missing: missing.encode(), is_import, ended_offer };
         let Some(source) = self.sources.get_mut(key) else { return };
         (source.requested_at, source.pending_request) = (Some(now), Some(missing));
         let timeout = self.blobs.node().config().call_timeout.saturating_add(ADMISSION_TIMEOUT);
@@ -224,21 +276,26 @@ impl<'a> Download<'a> {
     fn find_candidates(&mut self, now: Instant, key: SourceKey) -> PieceSet {
         let mut missing = self.content.pieces();
         missing.toggle_range(..);
-        for read in self.reads.iter().filter(|read| read.key == key || !self.window.is_overdue(now, &read.flight)) {
+        let is_overdue = |read: &Read| self.windows[read.distance].is_overdue(now, &read.flight);
+        for read in self.reads.iter().filter(|read| read.key == key || !is_overdue(read)) {
             missing.difference_with(&read.pieces);
         }
-        let is_starved = now - self.last_busy_at >= STARVATION_DELAY;
+        if now - self.last_progress_at >= GATEWAY_TIMEOUT {
+            return missing;
+        }
+        let is_starved = self.is_starved(now);
         self.sources.picker.filter_pieces(key, missing, self.registration.member_id().unwrap_or(0), is_starved)
     }
 
-    fn count_in_flight(&self, now: Instant) -> usize {
-        self.window.count_in_flight(now, self.reads.iter().map(|read| &read.flight))
+    fn count_free_pieces(&self, now: Instant, distance: Distance) -> usize {
+        let flights = self.reads.iter().filter(|read| read.distance == distance).map(|read| &read.flight);
+        self.windows[distance].size().saturating_sub(self.windows[distance].count_in_flight(now, flights))
     }
 
     fn handle_offer(&mut self, key: SourceKey, result: Result<Offer, BlobError>) -> Result<(), BlobError> {
         let now = Instant::now();
         let Some(source) = self.sources.get_mut(key) else { return Ok(()) };
-        source.pending_request = None;
+        let requested = source.pending_request.take().unwrap_or_default();
         let called_at = source.requested_at.unwrap_or(now);
         // A draining peer waits for the release of its source.
         if key != SourceKey::Host && source.reference.state() == ReferenceState::Draining {
@@ -246,21 +303,27 @@ impl<'a> Download<'a> {
             return Ok(());
         }
         result
-            .and_then(|offer| self.use_offer(now, key, offer))
+            .and_then(|offer| self.use_offer(now, key, &requested, offer))
             .or_else(|error| self.handle_failure(now, key, called_at, error))
     }
 
-    fn use_offer(&mut self, now: Instant, key: SourceKey, offer: Offer) -> Result<(), BlobError> {
+    fn use_offer(&mut self, now: Instant, key: SourceKey, requested: &PieceSet, offer: Offer) -> Result<(), BlobError> {
         let piece_count = self.content.layout().piece_count();
         let decode = |bytes: &[u8]| PieceSet::decode(bytes, piece_count).map_err(BlobError::InvalidData);
         let proposed = offer.proposed.as_deref().filter(|_| key == SourceKey::Host).map(decode).transpose()?;
         self.sources.picker.update_source(key, decode(&offer.available)?, offer.import_depth);
         self.sources.record_answer(key);
         // The next tick asks again, so a source that answers at once cannot keep this loop busy.
-        let Some(offer_id) = offer.id else { return Ok(()) };
+        let Some(offer_id) = offer.id else {
+            if self.is_starved(now) && self.sources.picker.has_any_piece(key, requested) {
+                self.sources.picker.set_punctual(key, false);
+            }
+            return Ok(());
+        };
 
         let pieces = self.select_pieces(now, key, offer.piece_count, proposed.as_ref());
         if pieces.is_clear() {
+            self.suspend_redundant_source(now, key);
             self.end_offer(now, key, EndedOffer { id: offer_id, is_delivered: false });
             return Ok(());
         }
@@ -271,6 +334,19 @@ impl<'a> Download<'a> {
         Ok(())
     }
 
+    /// While a group's link is the limit, every peer would offer each piece that enters the group, and all but one in vain.
+    fn suspend_redundant_source(&mut self, now: Instant, key: SourceKey) {
+        let has_other_request = self.sources.iter().any(|(_, source)| source.pending_request.is_some());
+        if self.is_starved(now)
+            && !self.sources.picker.is_gateway()
+            && has_other_request
+            && let Some(source) = self.sources.get_mut(key)
+        {
+            let duration = MAX_SUSPENSION.min(self.delivery_interval * PIECES_PER_SUSPENSION);
+            source.suspended_until = Some(now + duration.mul_f64(rand::rng().random_range(0.5..1.5)));
+        }
+    }
+
     /// Returns overdue pieces only if the source has no others.
     fn select_pieces(
         &mut self,
@@ -279,12 +355,12 @@ impl<'a> Download<'a> {
         max_count: usize,
         proposed: Option<&PieceSet>,
     ) -> PieceSet {
-        // Nearer peers wait for what this node imports.
-        let limit = self.window.size() * if self.sources.picker.is_import(key) { 2 } else { 1 };
-        if self.count_in_flight(now) >= limit {
+        let distance = self.sources.picker.find_distance(key);
+        if self.count_free_pieces(now, distance) == 0 {
             return PieceSet::default();
         }
-        let (candidates, count) = (self.find_candidates(now, key), max_count.min(self.window.size().div_ceil(2)));
+        let count = max_count.min(self.windows[distance].size().div_ceil(2));
+        let candidates = self.find_candidates(now, key);
         let unrequested = self.reads.iter().fold(candidates.clone(), |pieces, read| pieces.without(&read.pieces));
         let pieces = self.sources.picker.select_pieces(key, unrequested, proposed, count);
         if pieces.is_clear() { self.sources.picker.select_pieces(key, candidates, None, count) } else { pieces }
@@ -293,19 +369,25 @@ impl<'a> Download<'a> {
     fn start_read(&mut self, now: Instant, key: SourceKey, offer_id: Option<u64>, pieces: PieceSet) {
         let Some(source) = self.sources.get(key) else { return };
         let receiver = Receiver::new(self.content.clone(), self.blobs.traffic().clone(), source.shared_depth);
-        let flight = self.window.start_flight(now, pieces.count_ones(..));
-        self.reads.start(Read { key, offer_id, pieces, flight }, &source.reference, receiver);
-        if 2 * self.count_in_flight(now) >= self.window.size() {
+        let distance = self.sources.picker.find_distance(key);
+        let flight = self.windows[distance].start_flight(now, pieces.count_ones(..));
+        for importer in self.sources.picker.list_importers(key).filter_map(|key| self.sources.get(key)) {
+            let member_id = self.registration.member_id().unwrap_or(0);
+            tokio::spawn(importer.reference.announce_import(member_id, pieces.encode()));
+        }
+        self.reads.start(Read { key, offer_id, pieces, distance, flight }, &source.reference, receiver);
+        if 2 * self.count_free_pieces(now, Distance::Near) <= self.windows[Distance::Near].size() {
             self.last_busy_at = now;
         }
     }
 
     fn finish_read(&mut self, read: Read, result: Result<(), BlobError>) -> Result<(), BlobError> {
-        let (now, Read { key, offer_id, flight, .. }, is_delivered) = (Instant::now(), read, result.is_ok());
+        let (now, Read { key, offer_id, distance, flight, .. }, is_delivered) = (Instant::now(), read, result.is_ok());
         result.or_else(|error| self.handle_failure(now, key, flight.started_at, error))?;
         if let Some(source) = self.sources.get_mut(key).filter(|_| is_delivered) {
-            self.window.record_delivery(now, flight, &mut source.min_latency);
+            self.windows[distance].record_delivery(now, flight, &mut source.min_latency);
             self.sources.record_delivery(key);
+            self.delivery_interval = (self.delivery_interval * 7 + (now - self.last_progress_at)) / 8;
             self.last_progress_at = now;
         }
         self.uploader.announce_pieces();

@@ -8,15 +8,15 @@ use tercet::{Grant, Metadata, Node, ReferenceState, Remote};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::uploader::{Role, SourceObject, Uploader};
+use super::uploader::{PeerMessage, Role, SourceObject, Uploader};
 use crate::error::flatten_result;
-use crate::protocol::{BlobRef, Introduction, MAX_PEERS, MembershipRef, SourceRef, add_metadata};
+use crate::protocol::{BlobRef, Introduction, MAX_PEERS, MembershipRef, Peers, SourceRef, add_metadata};
 use crate::{BlobError, Location};
 
 /// One fetch's part in the mesh. Dropping it ends the serving at once.
 pub(crate) struct Member {
     pub(super) registration: Registration,
-    pub(super) greetings: mpsc::Receiver<Introduction>,
+    pub(super) messages: mpsc::Receiver<PeerMessage>,
     pub(super) uploader: CloseOnDrop,
 }
 
@@ -36,12 +36,12 @@ pub(super) struct Registration {
 
 impl Member {
     pub fn new(node: &Node, location: Location, metadata: Metadata, uploader: Arc<Uploader>, is_serving: bool) -> Self {
-        let (sender, greetings) = mpsc::channel(MAX_PEERS);
-        let object = SourceObject { uploader: uploader.clone(), role: Role::Member { greetings: sender } };
+        let (sender, messages) = mpsc::channel(MAX_PEERS);
+        let object = SourceObject { uploader: uploader.clone(), role: Role::Member { messages: sender } };
         let source = is_serving.then(|| SourceRef::new(node, object));
         let is_listening = !node.addresses().is_empty();
         let registration = Registration { location, source, is_listening, metadata, membership: Mutex::default() };
-        Self { registration, greetings, uploader: CloseOnDrop(uploader) }
+        Self { registration, messages, uploader: CloseOnDrop(uploader) }
     }
 
     pub fn source(&self) -> Option<SourceRef> {
@@ -50,7 +50,7 @@ impl Member {
 
     /// Serves the complete copy until no node holds its source, or none has read for `idle_timeout`.
     pub async fn serve_copy(self, idle_timeout: Duration) {
-        let Self { registration: Registration { source, membership, .. }, mut greetings, uploader } = self;
+        let Self { registration: Registration { source, membership, .. }, mut messages, uploader } = self;
         drop(source);
         let hold_membership = async {
             if let Some((_, membership)) = membership.into_inner() {
@@ -60,7 +60,7 @@ impl Member {
         };
         tokio::select! {
             () = hold_membership => {}
-            () = async { while greetings.recv().await.is_some() {} } => {}
+            () = async { while messages.recv().await.is_some() {} } => {}
             () = uploader.wait_until_idle(idle_timeout) => {}
         }
     }
@@ -77,6 +77,10 @@ impl Registration {
         self.membership.lock().as_ref().map(|(id, _)| *id)
     }
 
+    pub fn has_location(&self) -> bool {
+        self.location != Location::default()
+    }
+
     /// Makes the next request join again.
     pub fn leave(&self) {
         let _membership = self.membership.lock().take();
@@ -88,9 +92,9 @@ impl Registration {
         blob: &BlobRef,
         renewed_ids: Vec<u64>,
         additional_count: usize,
-    ) -> Result<Vec<Introduction>, BlobError> {
+    ) -> Result<Peers, BlobError> {
         let (requested_at, membership) = (Instant::now(), self.membership.lock().clone());
-        let (member_id, mut introductions) = match membership {
+        let (member_id, mut peers) = match membership {
             Some((member_id, membership)) => {
                 (member_id, flatten_result(membership.introduce(renewed_ids, additional_count).cancel_on_drop().await)?)
             }
@@ -99,16 +103,16 @@ impl Registration {
                 let joined = flatten_result(blob.join(self.location.clone(), source).cancel_on_drop().await)?;
                 *self.membership.lock() =
                     Some((joined.member_id, add_metadata(joined.membership, blob.call_metadata())));
-                (joined.member_id, joined.introductions)
+                (joined.member_id, joined.peers)
             }
         };
-        introductions.truncate(MAX_PEERS);
-        for introduction in &mut introductions {
+        peers.introductions.truncate(MAX_PEERS);
+        for introduction in &mut peers.introductions {
             // The peer was a member at some time after the request, so its access ends within one lifetime of that.
             introduction.lifetime = introduction.lifetime.saturating_sub(requested_at.elapsed());
             self.greet_peer(member_id, introduction);
         }
-        Ok(introductions)
+        Ok(peers)
     }
 
     fn greet_peer(&self, member_id: u64, peer: &Introduction) {

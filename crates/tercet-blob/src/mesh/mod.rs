@@ -19,5 +19,5 @@ mod window;
 
 pub(crate) use download::download_pieces;
 pub(crate) use member::Member;
-pub(crate) use tracker::{Link, Tracker};
+pub(crate) use tracker::{Link, Links, Tracker};
 pub(crate) use uploader::{Role, SourceObject, Uploader};

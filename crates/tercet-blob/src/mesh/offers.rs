@@ -7,13 +7,12 @@ use tercet::NodeId;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::window::{Flight, Window};
+use super::window::{Distance, Flight, Windows};
 use crate::layout::Layout;
 use crate::piece_set::PieceSet;
 use crate::protocol::EndedOffer;
 
 const QUEUE_DURATION: Duration = Duration::from_millis(80);
-const MIN_WINDOW_SIZE: usize = 4;
 /// A window is divided into this many offers if it has the callers. Fewer leave the link idle, because each transfer pauses
 /// for its negotiation and its losses.
 const OFFERS_PER_WINDOW: usize = 8;
@@ -34,7 +33,7 @@ pub(super) struct Reservation {
 }
 
 pub(super) struct OfferQueue {
-    window: Window,
+    windows: Windows,
     max_piece_count: usize,
     requests: Vec<Request>,
     offers: Vec<OpenOffer>,
@@ -48,6 +47,7 @@ struct Request {
     caller: NodeId,
     missing: PieceSet,
     is_import: bool,
+    distance: Distance,
     arrived_at: Instant,
     reply: oneshot::Sender<Reservation>,
 }
@@ -55,6 +55,7 @@ struct Request {
 struct OpenOffer {
     id: u64,
     caller: NodeId,
+    distance: Distance,
     flight: Flight,
     /// What it has added to `send_counts`.
     counted_pieces: PieceSet,
@@ -63,7 +64,7 @@ struct OpenOffer {
 impl OfferQueue {
     pub fn new(layout: Layout, is_host: bool) -> Self {
         Self {
-            window: Window::new(QUEUE_DURATION, MIN_WINDOW_SIZE),
+            windows: Windows::new(QUEUE_DURATION),
             max_piece_count: (MAX_OFFER_BYTES / layout.piece_bytes()).max(1) as usize,
             requests: Vec::new(),
             offers: Vec::new(),
@@ -73,8 +74,9 @@ impl OfferQueue {
         }
     }
 
-    pub fn has_requests(&self) -> bool {
-        !self.requests.is_empty()
+    /// Returns whether a request may be waiting for an offer to become overdue.
+    pub fn awaits_offers(&self) -> bool {
+        !self.requests.is_empty() && !self.offers.is_empty()
     }
 
     /// Returns whether `caller` has a waiting request.
@@ -91,23 +93,36 @@ impl OfferQueue {
         is_import: bool,
     ) -> oneshot::Receiver<Reservation> {
         let (reply, receiver) = oneshot::channel();
-        self.requests.push(Request { caller, missing, is_import, arrived_at: now, reply });
+        // The host has only one link for all callers.
+        let distance = if is_import && self.send_counts.is_none() { Distance::Far } else { Distance::Near };
+        self.requests.push(Request { caller, missing, is_import, distance, arrived_at: now, reply });
         receiver
     }
 
     /// Answers requests for the `available` pieces while the window has room.
     pub fn make_offers(&mut self, now: Instant, available: &PieceSet) {
         self.requests.retain(|request| !request.reply.is_closed());
-        while self.window.count_in_flight(now, self.offers.iter().map(|offer| &offer.flight)) < self.window.size() {
-            let Some(index) = self.find_next_request(now, available) else { return };
-            let offer_count = (self.offers.len() + self.requests.len()).clamp(2, OFFERS_PER_WINDOW);
-            let share = (self.window.size() / offer_count).clamp(1, self.max_piece_count);
-            let Request { caller, missing, reply, .. } = self.requests.swap_remove(index);
-            let piece_count = share.min(missing.intersection_count(available));
-            let proposed = self.send_counts.as_ref().map(|counts| missing.select_lowest(piece_count, counts, 0));
-            let id = self.open_offer(now, caller, piece_count, proposed.clone().unwrap_or_default());
-            _ = reply.send(Reservation { id, piece_count, proposed });
+        for distance in [Distance::Far, Distance::Near] {
+            while self.make_offer(now, available, distance).is_some() {}
         }
+    }
+
+    fn make_offer(&mut self, now: Instant, available: &PieceSet, distance: Distance) -> Option<()> {
+        let window = &self.windows[distance];
+        let flights = self.offers.iter().filter(|offer| offer.distance == distance).map(|offer| &offer.flight);
+        if window.count_in_flight(now, flights.clone()) >= window.size() {
+            return None;
+        }
+        let index = self.find_next_request(now, available, distance)?;
+        let request_count = self.requests.iter().filter(|request| request.distance == distance).count();
+        let offer_count = (flights.count() + request_count).clamp(2, OFFERS_PER_WINDOW);
+        let share = (window.size() / offer_count).clamp(1, self.max_piece_count);
+        let Request { caller, missing, reply, .. } = self.requests.swap_remove(index);
+        let piece_count = share.min(missing.intersection_count(available));
+        let proposed = self.send_counts.as_ref().map(|counts| missing.select_lowest(piece_count, counts, 0));
+        let id = self.open_offer(now, caller, distance, piece_count, proposed.clone().unwrap_or_default());
+        _ = reply.send(Reservation { id, piece_count, proposed });
+        Some(())
     }
 
     /// Replaces what the offer has reserved with what its caller reads.
@@ -124,7 +139,11 @@ impl OfferQueue {
         let Some(index) = self.find_offer(caller, ended.id) else { return };
         let offer = self.offers.remove(index);
         match ended.is_delivered {
-            true => self.window.record_delivery(now, offer.flight, self.min_latencies.entry(caller).or_default()),
+            true => self.windows[offer.distance].record_delivery(
+                now,
+                offer.flight,
+                self.min_latencies.entry(caller).or_default(),
+            ),
             false => self.add_send_counts(&offer.counted_pieces, -1),
         }
     }
@@ -135,8 +154,9 @@ impl OfferQueue {
         self.min_latencies.remove(&caller);
     }
 
-    fn find_next_request(&self, now: Instant, available: &PieceSet) -> Option<usize> {
-        let penalized_ages = self.window.overdue_age()..self.window.overdue_age() + OVERDUE_PENALTY;
+    fn find_next_request(&self, now: Instant, available: &PieceSet, distance: Distance) -> Option<usize> {
+        let overdue_age = self.windows[distance].overdue_age();
+        let penalized_ages = overdue_age..overdue_age + OVERDUE_PENALTY;
         let is_penalized = |caller| {
             if self.requests.iter().all(|request| request.caller == caller) && self.min_latencies.len() <= 1 {
                 return false;
@@ -152,22 +172,29 @@ impl OfferQueue {
                 now - request.arrived_at + PRIORITY_DURATION.mul_f64(weight)
             })
         };
-        let priorities = self.requests.iter().enumerate();
+        let priorities = self.requests.iter().enumerate().filter(|(_, request)| request.distance == distance);
         priorities
             .filter_map(|(index, request)| Some((compute_priority(request)?, index)))
             .max()
             .map(|(_, index)| index)
     }
 
-    fn open_offer(&mut self, now: Instant, caller: NodeId, piece_count: usize, counted_pieces: PieceSet) -> u64 {
+    fn open_offer(
+        &mut self,
+        now: Instant,
+        caller: NodeId,
+        distance: Distance,
+        piece_count: usize,
+        counted_pieces: PieceSet,
+    ) -> u64 {
         let indices = Vec::from_iter((0..self.offers.len()).filter(|&index| self.offers[index].caller == caller));
         if indices.len() >= MAX_OFFERS_PER_CALLER {
             self.offers.remove(indices[0]);
         }
         self.next_offer_id += 1;
         self.add_send_counts(&counted_pieces, 1);
-        let flight = self.window.start_flight(now, piece_count);
-        self.offers.push(OpenOffer { id: self.next_offer_id, caller, flight, counted_pieces });
+        let flight = self.windows[distance].start_flight(now, piece_count);
+        self.offers.push(OpenOffer { id: self.next_offer_id, caller, distance, flight, counted_pieces });
         self.next_offer_id
     }
 
@@ -222,7 +249,7 @@ mod tests {
         let _greedy_requests = Vec::from_iter((0..12).map(|_| request_offer(&mut queue, start, greedy_id)));
         let mut receiver = request_offer(&mut queue, start + Duration::from_millis(1), other_id);
         assert!(receiver.try_recv().is_err());
-        queue.make_offers(start + queue.window.overdue_age(), &PieceSet::full(PIECE_COUNT));
+        queue.make_offers(start + queue.windows[Distance::Near].overdue_age(), &PieceSet::full(PIECE_COUNT));
         assert!(receiver.try_recv().is_ok());
     }
 }

@@ -1,15 +1,21 @@
 //! Which pieces a recipient takes from which source.
 
+use std::collections::VecDeque;
+
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use tercet::NodeId;
+use tokio::time::Instant;
 
+use super::window::Distance;
 use crate::piece_set::PieceSet;
 
 /// The gateways of a group divide its imports in this many stripes.
 const STRIPE_COUNT: usize = 256;
 const PIECES_PER_STRIPE_RUN: usize = 2;
-/// With fewer responsive peers, which may all be slow, a recipient takes any piece from the host.
+/// The announced imports of one peer that are remembered.
+const MAX_IMPORTS_PER_PEER: usize = 16;
+/// With fewer reliable peers, which may all be slow, a recipient takes any piece from the host.
 const MIN_PEERS_TO_SPARE_HOST: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -25,17 +31,26 @@ impl SourceKey {
             Self::Member { node_id, .. } => Some(node_id),
         }
     }
+
+    pub fn member_id(self) -> Option<u64> {
+        match self {
+            Self::Host => None,
+            Self::Member { member_id, .. } => Some(member_id),
+        }
+    }
 }
 
 /// What a recipient knows of its sources' pieces.
 ///
 /// It takes a piece from the nearest source that has it; the host is the farthest. Of the pieces that no nearer peer has, it
-/// imports only its own stripes.
+/// imports its own stripes at once, and the others once they are old. It leaves out those that a nearer peer is importing.
 pub(super) struct Picker {
     piece_count: usize,
     sources: FxHashMap<SourceKey, SourceView>,
     /// How many peers have each piece.
     holder_counts: Vec<u8>,
+    /// See [`Peers::is_top_level`](crate::protocol::Peers::is_top_level). `None` until the host has answered.
+    pub is_top_level: Option<bool>,
 }
 
 struct SourceView {
@@ -43,6 +58,10 @@ struct SourceView {
     shared_depth: Option<u8>,
     import_depth: u8,
     is_responsive: bool,
+    /// Cleared from a late offer or read until the next delivery.
+    is_punctual: bool,
+    /// The imports that it has announced, and when they are overdue.
+    imports: VecDeque<(Instant, PieceSet)>,
     available: PieceSet,
     /// `available` at the last two calls of `age_pieces`, the older first.
     snapshots: [PieceSet; 2],
@@ -52,7 +71,7 @@ struct SourceView {
 
 impl Picker {
     pub fn new(piece_count: usize) -> Self {
-        Self { piece_count, sources: FxHashMap::default(), holder_counts: vec![0; piece_count] }
+        Self { piece_count, sources: FxHashMap::default(), holder_counts: vec![0; piece_count], is_top_level: None }
     }
 
     pub fn add_source(&mut self, key: SourceKey, shared_depth: Option<u8>) {
@@ -61,6 +80,8 @@ impl Picker {
             shared_depth,
             import_depth: u8::MAX,
             is_responsive: true,
+            is_punctual: true,
+            imports: VecDeque::new(),
             available: empty.clone(),
             snapshots: [empty.clone(), empty.clone()],
             stripes: (Vec::new(), empty),
@@ -86,19 +107,51 @@ impl Picker {
         self.sources.entry(key).and_modify(|source| source.is_responsive = is_responsive);
     }
 
+    /// The host is not spared the pieces of a source that is not punctual.
+    pub fn set_punctual(&mut self, key: SourceKey, is_punctual: bool) {
+        self.sources.entry(key).and_modify(|source| source.is_punctual = is_punctual);
+    }
+
+    pub fn add_import(&mut self, key: SourceKey, pieces: PieceSet, overdue_at: Instant) {
+        if let Some(SourceView { imports, .. }) = self.sources.get_mut(&key) {
+            imports.drain(..(imports.len() + 1).saturating_sub(MAX_IMPORTS_PER_PEER));
+            imports.push_back((overdue_at, pieces));
+        }
+    }
+
+    pub fn remove_overdue_imports(&mut self, now: Instant) {
+        self.sources.values_mut().for_each(|source| source.imports.retain(|(overdue_at, _)| now < *overdue_at));
+    }
+
     pub fn count_responsive_peers(&self) -> usize {
         self.sources.values().filter(|source| source.is_responsive && source.shared_depth.is_some()).count()
     }
 
-    /// Returns the lowest `shared_depth` of a responsive peer.
+    /// Returns the lowest `shared_depth` of a responsive peer, or 0 if this recipient imports from the host.
     pub fn find_import_depth(&self) -> u8 {
-        let sources = self.sources.values().filter(|source| source.is_responsive);
-        sources.filter_map(|source| source.shared_depth).min().unwrap_or(u8::MAX)
+        let depths =
+            self.sources.values().filter(|source| source.is_responsive).filter_map(|source| source.shared_depth);
+        if self.is_top_level == Some(true) { 0 } else { depths.min().unwrap_or(u8::MAX) }
     }
 
-    /// Returns whether some peer is nearer than the source `key`.
-    pub fn is_import(&self, key: SourceKey) -> bool {
-        self.sources.values().any(|other| other.shared_depth > self.sources[&key].shared_depth)
+    pub fn find_distance(&self, key: SourceKey) -> Distance {
+        let depth = self.sources.get(&key).and_then(|source| source.shared_depth);
+        if self.sources.values().any(|other| other.shared_depth > depth) { Distance::Far } else { Distance::Near }
+    }
+
+    /// Returns whether this recipient has sources at several distances.
+    pub fn is_gateway(&self) -> bool {
+        let import_depth = self.find_import_depth();
+        import_depth == 0 || self.sources.values().any(|source| source.shared_depth > Some(import_depth))
+    }
+
+    /// Returns the nearer peers that import from as far as the source `key`.
+    pub fn list_importers(&self, key: SourceKey) -> impl Iterator<Item = SourceKey> {
+        let depth = self.sources[&key].shared_depth.unwrap_or(0);
+        let is_importer = move |other: &SourceView| {
+            other.is_responsive && other.shared_depth > Some(depth) && other.import_depth <= depth
+        };
+        self.sources.iter().filter(move |(_, other)| is_importer(other)).map(|(key, _)| *key)
     }
 
     pub fn has_any_piece(&self, key: SourceKey, pieces: &PieceSet) -> bool {
@@ -115,29 +168,33 @@ impl Picker {
 
     /// Returns the pieces of `missing` that the member `own_id` takes from the source `key`.
     ///
-    /// If its link is idle (`is_starved`), that includes the old pieces, which nearer peers have failed to deliver.
+    /// If its link is idle (`is_starved`), that includes the old pieces of nearer peers, which have failed to deliver them.
     pub fn filter_pieces(&mut self, key: SourceKey, missing: PieceSet, own_id: u64, is_starved: bool) -> PieceSet {
         let depth = self.sources[&key].shared_depth;
-        if depth.is_none() && self.count_responsive_peers() < MIN_PEERS_TO_SPARE_HOST {
-            return missing;
-        }
-        let (mut allowed, mut importer_ids) = (PieceSet::full(self.piece_count), vec![own_id]);
-        for (other_key, other) in
-            self.sources.iter().filter(|(_, other)| other.is_responsive && other.shared_depth > depth)
-        {
-            allowed.difference_with(&other.available);
-            if let (SourceKey::Member { member_id, .. }, true) = (other_key, Some(other.import_depth) <= depth) {
-                importer_ids.push(*member_id);
+        let is_nearer = |other: &&SourceView| {
+            other.is_responsive && other.shared_depth > depth && (other.is_punctual || key != SourceKey::Host)
+        };
+        let mut allowed = PieceSet::full(self.piece_count);
+        if key != SourceKey::Host {
+            let importer_ids =
+                Vec::from_iter(self.list_importers(key).filter_map(SourceKey::member_id).chain([own_id]));
+            let source = self.sources.get_mut(&key).expect("indexed above");
+            if source.stripes.0 != importer_ids {
+                source.stripes = (importer_ids.clone(), assign_stripes(self.piece_count, own_id, &importer_ids));
             }
-        }
-        let source = self.sources.get_mut(&key).expect("indexed above");
-        if source.stripes.0 != importer_ids {
-            source.stripes.1 = assign_stripes(self.piece_count, own_id, &importer_ids);
-            source.stripes.0 = importer_ids;
-        }
-        allowed.intersect_with(&source.stripes.1);
-        if is_starved {
+            allowed.clone_from(&source.stripes.1);
             allowed.union_with(&source.snapshots[0]);
+        } else if self.sources.values().filter(is_nearer).count() < MIN_PEERS_TO_SPARE_HOST {
+            return missing;
+        } else if self.find_import_depth() > 0 {
+            allowed.clear();
+        }
+        for other in self.sources.values().filter(is_nearer) {
+            allowed.difference_with(&other.available);
+            other.imports.iter().for_each(|(_, pieces)| allowed.difference_with(pieces));
+        }
+        for other in self.sources.values().filter(|other| is_starved && other.shared_depth > depth) {
+            allowed.union_with(&other.snapshots[0]);
         }
         missing.restricted_to(&allowed)
     }
@@ -206,6 +263,31 @@ mod tests {
             }
             assert_eq!(import_counts, [1; PIECE_COUNT]);
         }
+    }
+
+    #[test]
+    fn gateway_imports_the_old_pieces_of_other_stripes_unless_they_are_announced() {
+        let (mut picker, all, now) = (Picker::new(PIECE_COUNT), PieceSet::full(PIECE_COUNT), Instant::now());
+        let near_key = add_peer(&mut picker, 2, 1, PieceSet::empty(PIECE_COUNT));
+        let distant_key = add_peer(&mut picker, 100, 0, all.clone());
+        assert_eq!(Vec::from_iter(picker.list_importers(distant_key)), [near_key]);
+        (0..2).for_each(|_| picker.age_pieces());
+        let mut announced = PieceSet::empty(PIECE_COUNT);
+        announced.insert_range(10..20);
+        picker.add_import(near_key, announced.clone(), now);
+        assert_eq!(picker.filter_pieces(distant_key, all.clone(), 1, true), all.clone().without(&announced));
+        picker.remove_overdue_imports(now);
+        assert!(picker.filter_pieces(distant_key, all, 1, false).is_full());
+    }
+
+    #[test]
+    fn host_is_asked_at_once_for_the_pieces_of_late_peers() {
+        let (mut picker, all) = (Picker::new(PIECE_COUNT), PieceSet::full(PIECE_COUNT));
+        picker.add_source(SourceKey::Host, None);
+        let keys = Vec::from_iter((1..=6).map(|id| add_peer(&mut picker, id, 0, all.clone())));
+        assert!(picker.filter_pieces(SourceKey::Host, all.clone(), 9, false).is_clear());
+        keys.into_iter().for_each(|key| picker.set_punctual(key, false));
+        assert!(picker.filter_pieces(SourceKey::Host, all, 9, false).is_full());
     }
 
     #[test]

@@ -10,7 +10,7 @@ use tokio::task::{self, AbortHandle, JoinSet};
 use tokio::time::Instant;
 
 use super::picker::SourceKey;
-use super::window::Flight;
+use super::window::{Distance, Flight};
 use crate::BlobError;
 use crate::piece_set::PieceSet;
 use crate::protocol::SourceRef;
@@ -27,6 +27,7 @@ pub(super) struct Read {
     pub key: SourceKey,
     pub offer_id: Option<u64>,
     pub pieces: PieceSet,
+    pub distance: Distance,
     pub flight: Flight,
 }
 
@@ -60,11 +61,12 @@ impl Reads {
         self.entries.values().filter(|entry| entry.read.key == key).for_each(|entry| entry.task.abort());
     }
 
-    /// Fails the reads from peers that have sent no byte for `timeout`. The host's have the timeout of any stream.
-    pub fn abort_stalled(&self, now: Instant, timeout: Duration) {
-        for Entry { waiting_since, task, .. } in self.entries.values().filter(|entry| entry.read.key != SourceKey::Host)
+    /// Fails the reads from peers that have sent no byte for the timeout of their distance. The host's have the timeout of any stream.
+    pub fn abort_stalled(&self, now: Instant, compute_timeout: impl Fn(Distance) -> Duration) {
+        for Entry { read, waiting_since, task } in
+            self.entries.values().filter(|entry| entry.read.key != SourceKey::Host)
         {
-            if waiting_since.lock().is_some_and(|since| now - since >= timeout) {
+            if waiting_since.lock().is_some_and(|since| now - since >= compute_timeout(read.distance)) {
                 task.abort();
             }
         }

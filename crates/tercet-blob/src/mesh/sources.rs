@@ -39,6 +39,8 @@ pub(super) struct Source {
     /// The missing pieces that the unanswered request for an offer names.
     pub pending_request: Option<PieceSet>,
     pub min_latency: Option<Duration>,
+    /// It gets no request before this time, because other sources offer the same pieces sooner.
+    pub suspended_until: Option<Instant>,
     /// Present from a failure until the next delivery.
     backoff: Option<Backoff>,
     /// `None` for the host.
@@ -131,6 +133,7 @@ impl Sources {
     pub fn record_delivery(&mut self, key: SourceKey) {
         self.entries.entry(key).and_modify(|source| source.backoff = None);
         self.picker.set_responsive(key, true);
+        self.picker.set_punctual(key, true);
     }
 
     /// Ignores a call from before the latest renewal, since its reference may just have expired.
@@ -184,8 +187,17 @@ impl Sources {
     }
 
     fn insert(&mut self, key: SourceKey, reference: SourceRef, shared_depth: Option<u8>, renewal: Option<Renewal>) {
-        let (requested_at, pending_request, min_latency, backoff) = Default::default();
-        let source = Source { reference, shared_depth, requested_at, pending_request, min_latency, backoff, renewal };
+        let (requested_at, pending_request, min_latency, suspended_until, backoff) = Default::default();
+        let source = Source {
+            reference,
+            shared_depth,
+            requested_at,
+            pending_request,
+            min_latency,
+            suspended_until,
+            backoff,
+            renewal,
+        };
         self.entries.insert(key, source);
         self.picker.add_source(key, shared_depth);
     }

@@ -1,15 +1,22 @@
 //! The host's table of recipients, and its choice of their peers.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use indexmap::IndexSet;
 use rand::Rng;
 use tercet::NodeId;
+use tokio::time::Instant;
 
 use crate::Location;
+use crate::protocol::MAX_PEERS;
 
 /// The members of a group that have links out of it. They all know one another, so they can divide its imports.
-const MAX_GATEWAYS: usize = 8;
+const MAX_GATEWAYS: usize = 4;
+/// So the link of one subgroup does not carry all that its group imports and exports.
+const MAX_GATEWAYS_PER_SUBGROUP: usize = 2;
+/// Members that lack sources become further gateways at this interval, since the present ones may be paused or faulty.
+const PROMOTION_INTERVAL: Duration = Duration::from_secs(2);
 /// The links that a new member gets. Later members double that on average.
 const LINK_COUNT: usize = 6;
 /// The fewest links that a gateway gets to other groups.
@@ -39,7 +46,16 @@ struct Member<S> {
 struct Group {
     /// The gateways of its subgroups, and the members that are in no subgroup.
     member_ids: IndexSet<u64>,
+    /// The oldest first.
     gateway_ids: Vec<u64>,
+    /// When it last gained a gateway.
+    promoted_at: Option<Instant>,
+}
+
+/// See [`Peers`](crate::protocol::Peers).
+pub(crate) struct Links<S> {
+    pub links: Vec<Link<S>>,
+    pub is_top_level: bool,
 }
 
 /// A member that another one may fetch from.
@@ -57,50 +73,34 @@ impl<S: Clone> Tracker<S> {
     }
 
     /// Returns the new member's ID and its peers.
-    pub fn add_member(&mut self, node_id: NodeId, location: Location, source: Option<S>) -> (u64, Vec<Link<S>>) {
+    pub fn add_member(
+        &mut self,
+        now: Instant,
+        node_id: NodeId,
+        location: Location,
+        source: Option<S>,
+    ) -> (u64, Links<S>) {
         self.next_member_id += 1;
         let id = self.next_member_id;
         let source =
             source.filter(|_| self.source_counts.get(&node_id).is_none_or(|&count| count < MAX_SOURCES_PER_NODE));
-        let has_source = source.is_some();
-        if has_source {
+        if source.is_some() {
             *self.source_counts.entry(node_id).or_default() += 1;
         }
-        self.members.insert(id, Member { node_id, location: location.clone(), source, link_count: 0 });
-
-        let mut peer_ids = IndexSet::new();
-        for (depth, name) in location.list_groups().into_iter().enumerate().rev() {
-            let gateway_ids = self.list_usable_gateways(name);
-            let is_gateway = has_source && gateway_ids.len() < MAX_GATEWAYS;
-            if is_gateway {
-                peer_ids.extend(&gateway_ids);
-            } else {
-                let count = LINK_COUNT.saturating_sub(peer_ids.len()).max(MIN_OUTWARD_LINK_COUNT);
-                self.sample_peers(id, depth, count, &mut peer_ids);
-            }
-            if has_source {
-                let group = self.groups.entry(name.to_owned()).or_default();
-                group.member_ids.insert(id);
-                group.gateway_ids = gateway_ids.into_iter().chain(is_gateway.then_some(id)).collect();
-            }
-            if !is_gateway && !peer_ids.is_empty() {
-                break;
-            }
-        }
-        self.count_links(id, &peer_ids);
+        self.members.insert(id, Member { node_id, location, source, link_count: 0 });
+        let peer_ids = self.link_member(now, id, LINK_COUNT, false);
         (id, self.create_links(id, peer_ids))
     }
 
-    /// Returns those of `renewed_ids` that are still members, and up to `additional_count` others from all distances.
-    pub fn find_peers(&mut self, id: u64, renewed_ids: &[u64], additional_count: usize) -> Vec<Link<S>> {
-        let Some(member) = self.members.get(&id) else { return Vec::new() };
-        let mut peer_ids = IndexSet::from_iter(renewed_ids.iter().copied());
-        let renewed_count = peer_ids.len();
-        for depth in (0..member.location.list_groups().len()).rev() {
-            let remaining_count = renewed_count + additional_count - peer_ids.len();
-            self.sample_peers(id, depth, remaining_count / (depth + 1), &mut peer_ids);
+    /// Returns those of `renewed_ids` that are still members, and about `additional_count` others.
+    pub fn find_peers(&mut self, now: Instant, id: u64, renewed_ids: &[u64], additional_count: usize) -> Links<S> {
+        if !self.members.contains_key(&id) {
+            return Links { links: Vec::new(), is_top_level: true };
         }
-        self.count_links(id, &peer_ids.iter().copied().skip(renewed_count).collect());
+        let mut peer_ids = IndexSet::from_iter(renewed_ids.iter().copied());
+        if additional_count > 0 {
+            peer_ids.extend(self.link_member(now, id, additional_count, true));
+        }
         self.create_links(id, peer_ids)
     }
 
@@ -120,6 +120,42 @@ impl<S: Clone> Tracker<S> {
             self.source_counts.insert(node_id, count - 1);
         }
         Some(source)
+    }
+
+    /// Returns about `count` peers from the member's smallest group, and from each larger one for as long as it is a gateway.
+    fn link_member(&mut self, now: Instant, id: u64, count: usize, lacks_sources: bool) -> IndexSet<u64> {
+        let (location, has_source) = (self.members[&id].location.clone(), self.members[&id].source.is_some());
+        let mut peer_ids = IndexSet::new();
+        for (depth, name) in location.list_groups().into_iter().enumerate().rev() {
+            let mut gateway_ids = self.list_usable_gateways(name);
+            let is_sibling = |id: &&u64| usize::from(self.members[id].location.compute_shared_depth(&location)) > depth;
+            let has_room = gateway_ids.len() < MAX_GATEWAYS
+                && gateway_ids.iter().filter(is_sibling).count() < MAX_GATEWAYS_PER_SUBGROUP;
+            let promoted_at = self.groups.get(name).and_then(|group| group.promoted_at);
+            let is_due = lacks_sources && depth > 0 && promoted_at.is_none_or(|time| now - time >= PROMOTION_INTERVAL);
+            let is_promoted = has_source && !gateway_ids.contains(&id) && (has_room || is_due);
+            if is_promoted {
+                gateway_ids.drain(..(gateway_ids.len() + 1).saturating_sub(2 * MAX_GATEWAYS));
+                peer_ids.extend(&gateway_ids);
+                gateway_ids.push(id);
+            }
+            if !is_promoted || !has_room {
+                let count = count.saturating_sub(peer_ids.len()).max(MIN_OUTWARD_LINK_COUNT);
+                self.sample_peers(id, depth, count, &mut peer_ids);
+            }
+            let is_gateway = gateway_ids.contains(&id);
+            if has_source {
+                let group = self.groups.entry(name.to_owned()).or_default();
+                group.member_ids.insert(id);
+                (group.gateway_ids, group.promoted_at) =
+                    (gateway_ids, if is_promoted { Some(now) } else { promoted_at });
+            }
+            if !is_gateway && !peer_ids.is_empty() {
+                break;
+            }
+        }
+        self.count_links(id, &peer_ids);
+        peer_ids
     }
 
     fn list_usable_gateways(&self, group_name: &str) -> Vec<u64> {
@@ -157,13 +193,15 @@ impl<S: Clone> Tracker<S> {
         }
     }
 
-    fn create_links(&self, id: u64, peer_ids: IndexSet<u64>) -> Vec<Link<S>> {
+    fn create_links(&self, id: u64, peer_ids: IndexSet<u64>) -> Links<S> {
         let create_link = |member_id: u64| {
             let Member { node_id, location, source, .. } = self.members.get(&member_id).filter(|_| member_id != id)?;
             let shared_depth = location.compute_shared_depth(&self.members[&id].location);
             Some(Link { member_id, node_id: *node_id, shared_depth, source: source.clone()? })
         };
-        peer_ids.into_iter().filter_map(create_link).collect()
+        let is_top_level = self.members[&id].location == Location::default()
+            || self.groups.get("").is_some_and(|group| group.member_ids.contains(&id));
+        Links { links: peer_ids.into_iter().filter_map(create_link).take(MAX_PEERS).collect(), is_top_level }
     }
 }
 
@@ -172,7 +210,6 @@ mod tests {
     use tercet::NodeKey;
 
     use super::*;
-    use crate::protocol::MAX_PEERS;
 
     /// Adds a member for each location, and returns the peers of each by its index.
     fn build_mesh(tracker: &mut Tracker<()>, locations: &[String]) -> Vec<Vec<usize>> {
@@ -181,7 +218,11 @@ mod tests {
             let mut key = [0; 32];
             key[8..16].copy_from_slice(&(index as u64).to_le_bytes());
             let node_id = NodeKey::from_bytes(key).id();
-            for link in tracker.add_member(node_id, location.parse().expect("the location is valid"), Some(())).1 {
+            for link in tracker
+                .add_member(Instant::now(), node_id, location.parse().expect("the location is valid"), Some(()))
+                .1
+                .links
+            {
                 peers[index].push(link.member_id as usize - 1);
                 peers[link.member_id as usize - 1].push(index);
             }
@@ -225,6 +266,20 @@ mod tests {
     }
 
     #[test]
+    fn members_that_lack_sources_become_gateways_one_at_a_time() {
+        let mut tracker = Tracker::new(|()| true);
+        build_mesh(&mut tracker, &Vec::from_iter((0..60).map(|index| format!("rack{}", index % 3))));
+        let now = Instant::now() + PROMOTION_INTERVAL;
+        let mut is_promoted = |time, id| {
+            let Links { links, is_top_level } = tracker.find_peers(time, id, &[], 4);
+            assert!(is_top_level || links.iter().all(|link| link.shared_depth == 1));
+            is_top_level
+        };
+        let results = [is_promoted(now, 60), is_promoted(now, 57), is_promoted(now + PROMOTION_INTERVAL, 57)];
+        assert_eq!(results, [true, false, true]);
+    }
+
+    #[test]
     fn removed_members_leave_no_state() {
         let mut tracker = Tracker::new(|()| true);
         build_mesh(&mut tracker, &Vec::from_iter((0..100).map(|index| format!("{}/{}/{index}", index % 2, index % 6))));
@@ -235,9 +290,9 @@ mod tests {
     #[test]
     fn one_node_cannot_fill_the_table_and_unusable_sources_are_skipped() {
         let (mut tracker, greedy_id) = (Tracker::new(|is_usable: &bool| *is_usable), NodeKey::generate().id());
-        tracker.add_member(NodeKey::generate().id(), Location::default(), Some(false));
-        (0..100).for_each(|_| _ = tracker.add_member(greedy_id, Location::default(), Some(true)));
-        let (_, links) = tracker.add_member(NodeKey::generate().id(), Location::default(), Some(true));
-        assert_eq!(Vec::from_iter(links.iter().map(|link| link.node_id)), [greedy_id; MAX_SOURCES_PER_NODE]);
+        tracker.add_member(Instant::now(), NodeKey::generate().id(), Location::default(), Some(false));
+        (0..100).for_each(|_| _ = tracker.add_member(Instant::now(), greedy_id, Location::default(), Some(true)));
+        let (_, links) = tracker.add_member(Instant::now(), NodeKey::generate().id(), Location::default(), Some(true));
+        assert_eq!(Vec::from_iter(links.links.iter().map(|link| link.node_id)), [greedy_id; MAX_SOURCES_PER_NODE]);
     }
 }

@@ -139,7 +139,7 @@ impl Uploader {
         let output = change(&mut state, now);
         let Ok(content) = self.sender.content() else { return output };
         state.queue.make_offers(now, &content.list_served_pieces());
-        if !state.is_timer_running && (state.queue.has_requests() || self.admission.available_permits() == 0) {
+        if !state.is_timer_running && (state.queue.awaits_offers() || self.admission.available_permits() == 0) {
             state.is_timer_running = true;
             tokio::spawn(self.clone().run_timer());
         }
@@ -190,8 +190,14 @@ pub(crate) struct SourceObject {
 pub(crate) enum Role {
     /// The blob's host has one source for each fetch.
     Host { recipient: NodeId },
-    /// The channel passes greetings to the fetch, and tells it by closing that no node holds the source.
-    Member { greetings: mpsc::Sender<Introduction> },
+    /// The channel passes messages to the fetch, and tells it by closing that no node holds the source.
+    Member { messages: mpsc::Sender<PeerMessage> },
+}
+
+/// What a peer tells a fetch.
+pub(crate) enum PeerMessage {
+    Greeting(Introduction),
+    Import { node_id: NodeId, member_id: u64, pieces: PieceSet },
 }
 
 impl Drop for SourceObject {
@@ -208,8 +214,15 @@ impl Drop for SourceObject {
 
 impl Source for SourceObject {
     async fn greet(&self, context: Context, introduction: Introduction) {
-        if let (Role::Member { greetings }, true) = (&self.role, introduction.node_id == context.caller()) {
-            _ = greetings.try_send(introduction);
+        if let (Role::Member { messages }, true) = (&self.role, introduction.node_id == context.caller()) {
+            _ = messages.try_send(PeerMessage::Greeting(introduction));
+        }
+    }
+
+    async fn announce_import(&self, context: Context, member_id: u64, pieces: Bytes) {
+        let pieces = PieceSet::decode(&pieces, self.uploader.layout.piece_count());
+        if let (Role::Member { messages }, Ok(pieces)) = (&self.role, pieces) {
+            _ = messages.try_send(PeerMessage::Import { node_id: context.caller(), member_id, pieces });
         }
     }
 

@@ -1,14 +1,48 @@
 //! The limit on the pieces that are in flight in one direction.
 
+use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-const INITIAL_LATENCY: Duration = Duration::from_millis(100);
-const LATENCY_WEIGHT: f64 = 0.125;
+/// The typical latency is the mean of about this many.
+const LATENCY_SAMPLE_COUNT: u32 = 8;
 /// A transfer is overdue after this many typical latencies.
 const OVERDUE_FACTOR: u32 = 3;
 const MIN_OVERDUE_AGE: Duration = Duration::from_millis(50);
+
+/// Transfers that cross the link of a group have their own window, since it can be far slower than the links within the group.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Distance {
+    Near,
+    /// The recipient has nearer peers, for which it imports the pieces.
+    Far,
+}
+
+/// One window for each distance.
+pub(super) struct Windows([Window; 2]);
+
+impl Windows {
+    pub fn new(queue_duration: Duration) -> Self {
+        // The gateways of a group share its link, so together they have the least size of a near window.
+        let far = Window::new(queue_duration, 1, Duration::from_millis(300));
+        Self([Window::new(queue_duration, 4, Duration::from_millis(100)), far])
+    }
+}
+
+impl Index<Distance> for Windows {
+    type Output = Window;
+
+    fn index(&self, distance: Distance) -> &Window {
+        &self.0[distance as usize]
+    }
+}
+
+impl IndexMut<Distance> for Windows {
+    fn index_mut(&mut self, distance: Distance) -> &mut Window {
+        &mut self.0[distance as usize]
+    }
+}
 
 /// Holds as many pieces as the link delivers in `queue_duration`, beyond those that the round trips need.
 ///
@@ -20,6 +54,8 @@ pub(super) struct Window {
     size: f64,
     delivered_count: u64,
     typical_latency: Duration,
+    /// The latencies in `typical_latency`, including the initial guess.
+    sample_count: u32,
 }
 
 /// The state of a window when a transfer started.
@@ -31,9 +67,9 @@ pub(super) struct Flight {
 }
 
 impl Window {
-    pub fn new(queue_duration: Duration, min_size: usize) -> Self {
+    fn new(queue_duration: Duration, min_size: usize, typical_latency: Duration) -> Self {
         let min_size = min_size as f64;
-        Self { queue_duration, min_size, size: min_size, delivered_count: 0, typical_latency: INITIAL_LATENCY }
+        Self { queue_duration, min_size, size: min_size, delivered_count: 0, typical_latency, sample_count: 1 }
     }
 
     pub fn size(&self) -> usize {
@@ -55,8 +91,8 @@ impl Window {
         self.size = (self.size + weight * (sample.min(2.0 * self.size) - self.size)).max(self.min_size);
 
         let bounded_latency = latency.min(self.overdue_age());
-        self.typical_latency =
-            self.typical_latency.mul_f64(1.0 - LATENCY_WEIGHT) + bounded_latency.mul_f64(LATENCY_WEIGHT);
+        self.sample_count = LATENCY_SAMPLE_COUNT.min(self.sample_count + 1);
+        self.typical_latency = (self.typical_latency * (self.sample_count - 1) + bounded_latency) / self.sample_count;
         *min_latency = Some(min_latency.map_or(latency, |earlier| earlier.min(latency)));
     }
 
@@ -83,7 +119,7 @@ mod tests {
 
     /// Keeps the window full on a link that sends one piece at a time. Returns the link's utilization and the last latency.
     fn simulate_link(piece_duration: Duration, round_trip: Duration) -> (f64, Duration) {
-        let (start, mut window) = (Instant::now(), Window::new(QUEUE_DURATION, 4));
+        let (start, mut window) = (Instant::now(), Window::new(QUEUE_DURATION, 4, QUEUE_DURATION));
         let (mut now, mut link_free_at, mut flights, mut min_latency) = (start, start, VecDeque::new(), None);
         let (mut latency, delivery_count) = (Duration::ZERO, 50_000);
         for _ in 0..delivery_count {

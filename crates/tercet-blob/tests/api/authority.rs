@@ -38,8 +38,8 @@ async fn revocation_ends_access_to_the_host_at_once_and_to_peers_within_one_life
     let (revocable, revoker) = blob.revocable();
     let gift = give_blob(&revocable, &holder).await?;
     let host_source = gift.open_blob().await?.source.context("no source")?;
-    let Joined { membership, introductions, .. } = join_blob(&gift, None).await?;
-    let peer = introductions.first().context("no peer")?;
+    let Joined { membership, peers, .. } = join_blob(&gift, None).await?;
+    let peer = peers.introductions.first().context("no peer")?;
     read_first_piece(&peer.source).await?;
     read_first_piece(&host_source).await?;
 
@@ -70,7 +70,7 @@ async fn introduced_source_cannot_be_passed_on_or_registered_by_another_node() -
     let (_host, blob, _seed) = start_seeded_blob(BlobConfig::default()).await?;
     let (holder, stranger) = (start_node().await?, start_node().await?);
     let gift = give_blob(&blob, &holder).await?;
-    let source = join_blob(&gift, None).await?.introductions.pop().context("no peer")?.source;
+    let source = join_blob(&gift, None).await?.peers.introductions.pop().context("no peer")?.source;
     if let Ok(certificate) = source.issue_certificate(stranger.node().id()).await {
         assert!(read_first_piece(&stranger.node().redeem(certificate)).await.is_err());
     }
@@ -96,7 +96,7 @@ async fn host_forgets_a_recipient_that_stops_serving() -> Result<()> {
     wait_until(|| host.node().statistics().object_count == 2).await?;
     seed.stop_serving();
     wait_until(|| host.node().statistics().object_count == 1 && seed.node().statistics().object_count == 0).await?;
-    assert!(join_blob(&give_blob(&blob, &seed).await?, None).await?.introductions.is_empty());
+    assert!(join_blob(&give_blob(&blob, &seed).await?, None).await?.peers.introductions.is_empty());
     Ok(())
 }
 
@@ -132,6 +132,8 @@ struct HashOnlyBlob {
 struct SilentSource;
 
 impl Source for SilentSource {
+    async fn announce_import(&self, _: tercet::Context, _: u64, _: Bytes) {}
+
     async fn greet(&self, _: tercet::Context, _: Introduction) {}
 
     async fn request_offer(&self, _: tercet::Context, _: OfferRequest) -> Result<Offer, String> {
@@ -221,7 +223,7 @@ async fn recipient_serves_only_the_newest_blobs_within_its_limits() -> Result<()
             fetch_gift(&blobs[usize::from(seed)], &recipient).await?;
         }
         wait_until(|| recipient.node().statistics().object_count == 2).await?;
-        assert_eq!(join_blob(&blobs[3], None).await?.introductions.len(), 1);
+        assert_eq!(join_blob(&blobs[3], None).await?.peers.introductions.len(), 1);
     }
     Ok(())
 }

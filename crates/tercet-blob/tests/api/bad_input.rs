@@ -110,7 +110,7 @@ async fn recipient_never_sends_what_was_written_to_its_file_after_the_fetch() ->
     seed.fetch(&gift).save(&path).await?;
     overwrite_start(&path)?;
     let joined = give_blob(&blob, &start_node().await?).await?.join(Location::default(), None).await?;
-    let source = joined.ok().and_then(|mut joined| joined.introductions.pop()).context("no peer")?.source;
+    let source = joined.ok().and_then(|mut joined| joined.peers.introductions.pop()).context("no peer")?.source;
     for (pieces, is_intact) in [(0b01, false), (0b10, true)] {
         let mut stream = source.read(vec![pieces].into(), 0, None).await?.ok().context("the read was refused")?;
         assert_eq!(stream.chunk().await.is_ok(), is_intact);
