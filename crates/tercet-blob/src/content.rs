@@ -34,7 +34,6 @@ pub(crate) struct Content {
     recovered_pieces: PieceSet,
     /// When a byte of any source last arrived, or else when this copy was created.
     pub last_arrival_at: Mutex<Instant>,
-    pub added_pieces: tokio::sync::watch::Sender<()>,
     /// Each write holds a shared lock.
     is_sealed: RwLock<bool>,
     /// Present while `data` is a file that will be synchronized.
@@ -55,7 +54,6 @@ impl Content {
             resume_offsets: Mutex::default(),
             recovered_pieces: PieceSet::default(),
             last_arrival_at: Mutex::new(Instant::now()),
-            added_pieces: Default::default(),
             is_sealed: RwLock::new(false),
             staged_file: None.into(),
         })
@@ -99,7 +97,6 @@ impl Content {
     /// Call it once every segment of these pieces has been written.
     pub fn add_pieces(&self, indices: Range<usize>) {
         self.pieces.lock().insert_range(indices);
-        self.added_pieces.send_replace(());
     }
 
     /// Call it once `segment` and all earlier segments of its piece have been written.

@@ -19,7 +19,6 @@ use crate::partial::PartialFile;
 use crate::piece_set::PieceSet;
 use crate::protocol::{MAX_INLINE_BYTES, OpenedBlob, SourceRef, add_metadata};
 use crate::storage::{MemoryStorage, run_blocking, run_cancellable};
-use crate::trees::{STRIPE_COUNT, download_stripes};
 use crate::{BlobError, BlobHash, BlobRef, Blobs, Description, Storage, remove_expired_partial_files};
 
 const DEFAULT_MAX_MEMORY_BYTES: u64 = 1 << 30;
@@ -304,12 +303,7 @@ impl Fetch {
                 let is_superseded = last_progress_at.max(arrival_at).elapsed() >= SUPERSEDE_DELAY && has_waiter();
                 if is_superseded { Err(BlobError::Superseded) } else { Ok(()) }
             };
-            let result = match *STRIPE_COUNT {
-                Some(count) => {
-                    download_stripes(blobs, (&host.0, host.1), &member, content, count, report_progress).await
-                }
-                None => download_pieces(blobs, &host.0, host.1, &mut member, content, report_progress).await,
-            };
+            let result = download_pieces(blobs, &host.0, host.1, &mut member, content, report_progress).await;
             match (result, &*origin) {
                 (Ok(()), _) => return Ok(member),
                 (

@@ -12,11 +12,9 @@ use crate::content::Content;
 use crate::mesh::{Link, Links, Role, SourceObject, Tracker, Uploader};
 use crate::protocol::{
     Blob, Introduction, Joined, MAX_INLINE_BYTES, MAX_PEERS, Membership, MembershipRef, OpenedBlob, Peers, SourceRef,
-    TreeEntryRef,
 };
 use crate::traffic::Traffic;
 use crate::transfer::Sender;
-use crate::trees::SharedForest;
 use crate::{BlobConfig, Description, Location};
 
 const MIN_SOURCE_LIFETIME: Duration = Duration::from_secs(1);
@@ -27,7 +25,6 @@ pub(crate) struct HostedBlob {
     traffic: Arc<Traffic>,
     uploader: Arc<Uploader>,
     tracker: Arc<Mutex<Tracker<SourceRef>>>,
-    forest: Arc<SharedForest>,
     source_lifetime: Duration,
 }
 
@@ -39,14 +36,7 @@ impl HostedBlob {
         let uploader = Uploader::new(sender, content.layout(), true);
         let tracker = Tracker::new(|source: &SourceRef| source.state() == ReferenceState::Healthy);
         let source_lifetime = config.source_lifetime.max(MIN_SOURCE_LIFETIME);
-        Self {
-            content,
-            traffic,
-            uploader,
-            tracker: Arc::new(Mutex::new(tracker)),
-            forest: Arc::default(),
-            source_lifetime,
-        }
+        Self { content, traffic, uploader, tracker: Arc::new(Mutex::new(tracker)), source_lifetime }
     }
 
     /// It is returned through the caller's gift, so it ends with that gift.
@@ -80,10 +70,6 @@ impl Blob for HostedBlob {
             Ok(bytes.into())
         }));
         OpenedBlob { description, content: Some(stream.with_length(description.length)), source: None }
-    }
-
-    async fn join_trees(&self, context: Context, location: Location, source: SourceRef) -> TreeEntryRef {
-        TreeEntryRef::new(context.node(), self.forest.add_member(context.caller(), &location, source))
     }
 
     async fn join(&self, context: Context, location: Location, source: Option<SourceRef>) -> Result<Joined, String> {

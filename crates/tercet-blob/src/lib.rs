@@ -46,7 +46,6 @@ pub mod protocol;
 mod storage;
 mod traffic;
 mod transfer;
-mod trees;
 
 pub use blobs::Blobs;
 pub use config::{BlobConfig, Misbehavior};

@@ -27,26 +27,6 @@ pub trait Blob {
     async fn open_blob(&self, context: Context) -> OpenedBlob;
     /// Introduces the caller to other recipients, and `source`, which the caller must host, to later ones.
     async fn join(&self, context: Context, location: Location, source: Option<SourceRef>) -> Result<Joined, String>;
-    /// Adds the caller to the trees.
-    async fn join_trees(&self, context: Context, location: Location, source: SourceRef) -> TreeEntryRef;
-}
-
-/// A recipient's position in the trees.
-#[tercet::interface(concurrent)]
-pub trait TreeEntry {
-    /// Waits until the caller's parents differ from `current`, and introduces those that are not in `known_ids`.
-    async fn wait_for_parents(&self, current: Vec<Option<usize>>, known_ids: Vec<usize>) -> Parents;
-    /// Reports a parent that is slow, silent or faulty.
-    async fn report_parent(&self, parent_id: usize);
-}
-
-/// The result of [`TreeEntry::wait_for_parents`].
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Parents {
-    /// By stripe. `None` is the host.
-    pub parent_ids: Vec<Option<usize>>,
-    /// The new parents.
-    pub introductions: Vec<Introduction>,
 }
 
 /// A recipient's entry at the blob's host, which ends with this reference.
@@ -74,10 +54,6 @@ pub trait Source {
         start_offset: u64,
         offer_id: Option<u64>,
     ) -> Result<ByteStream, String>;
-    /// Returns `pieces` as they arrive, each behind its index.
-    async fn subscribe(&self, pieces: Bytes) -> Result<ByteStream, String>;
-    /// Returns the pieces that the source has.
-    async fn list_pieces(&self) -> Bytes;
     /// Frees the bandwidth of an offer.
     async fn end_offer(&self, context: Context, offer: EndedOffer);
 }

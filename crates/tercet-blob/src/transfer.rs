@@ -81,27 +81,6 @@ impl Sender {
         })))
     }
 
-    /// Sends each of `pieces` once the copy has it. A peer sends the newest first, so a late child can forward at once.
-    pub fn create_stripe_stream(self: Arc<Self>, pieces: PieceSet, is_host: bool) -> ByteStream {
-        if self.misbehavior == Some(Misbehavior::ServeNothing) {
-            return ByteStream::from_stream(stream::pending());
-        }
-        ByteStream::from_stream(stream::try_unfold((self, pieces), move |(sender, mut pieces)| async move {
-            if pieces.is_clear() {
-                return Ok(None);
-            }
-            let (content, mut index) = (sender.content()?, 0);
-            let has_piece = |(): &()| {
-                let ready = content.list_served_pieces().restricted_to(&pieces);
-                if is_host { ready.minimum() } else { ready.maximum() }.inspect(|&found| index = found).is_some()
-            };
-            _ = content.added_pieces.subscribe().wait_for(has_piece).await;
-            pieces.remove(index);
-            let encoded = sender.clone().encode_segment(content.layout().to_byte_range(index..index + 1)).await?;
-            io::Result::Ok(Some(([&(index as u16).to_le_bytes(), &encoded[..]].concat().into(), (sender, pieces))))
-        }))
-    }
-
     async fn encode_segment(self: Arc<Self>, segment: Range<u64>) -> io::Result<Bytes> {
         let byte_count = segment.end - segment.start;
         let mut buffer = self.traffic.buffers.take_buffer();
@@ -153,25 +132,6 @@ impl Receiver {
             }
             Ok(())
         }
-    }
-
-    /// Receives the result of [`Sender::create_stripe_stream`].
-    pub async fn receive_stripe(&self, mut stream: ByteStream, mut pieces: PieceSet) -> Result<(), BlobError> {
-        let layout = self.content.layout();
-        while !pieces.is_clear() {
-            let header = self.read_exact(&mut stream, 2).await?;
-            let index = usize::from(u16::from_le_bytes([header[0], header[1]]));
-            if !pieces.contains(index) {
-                return Err(BlobError::InvalidData(format!("piece {index} was not requested")));
-            }
-            pieces.remove(index);
-            let segment = layout.to_byte_range(index..index + 1);
-            let encoded = self.read_exact(&mut stream, layout.compute_encoded_length(&segment)).await?;
-            self.traffic.record_receipt(segment.end - segment.start, self.shared_depth);
-            self.content.write_segment(segment, Cursor::new(encoded)).await?;
-            self.content.add_pieces(index..index + 1);
-        }
-        Ok(())
     }
 
     /// The bytes are copied at once, because a chunk pins one of the node's receive buffers.

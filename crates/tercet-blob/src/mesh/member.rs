@@ -44,10 +44,6 @@ impl Member {
         Self { registration, messages, uploader: CloseOnDrop(uploader) }
     }
 
-    pub fn source(&self) -> Option<SourceRef> {
-        self.registration.source.clone()
-    }
-
     /// Serves the complete copy until no node holds its source, or none has read for `idle_timeout`.
     pub async fn serve_copy(self, idle_timeout: Duration) {
         let Self { registration: Registration { source, membership, .. }, mut messages, uploader } = self;

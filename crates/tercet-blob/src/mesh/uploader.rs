@@ -258,15 +258,6 @@ impl Source for SourceObject {
         Ok(stream)
     }
 
-    async fn subscribe(&self, pieces: Bytes) -> Result<ByteStream, String> {
-        let pieces = PieceSet::decode(&pieces, self.uploader.layout.piece_count())?;
-        Ok(self.uploader.sender.clone().create_stripe_stream(pieces, matches!(self.role, Role::Host { .. })))
-    }
-
-    async fn list_pieces(&self) -> Bytes {
-        self.uploader.sender.content().map(|content| content.list_served_pieces().encode()).unwrap_or_default()
-    }
-
     async fn end_offer(&self, context: Context, offer: EndedOffer) {
         self.uploader.update(|state, now| state.end_offer(now, context.caller(), offer));
     }

@@ -144,14 +144,6 @@ impl Source for SilentSource {
         Err("no pieces".into())
     }
 
-    async fn subscribe(&self, _: Bytes) -> Result<ByteStream, String> {
-        Err("no pieces".into())
-    }
-
-    async fn list_pieces(&self) -> Bytes {
-        Bytes::new()
-    }
-
     async fn end_offer(&self, _: tercet::Context, _: EndedOffer) {}
 }
 
@@ -163,15 +155,6 @@ impl Blob for HashOnlyBlob {
     async fn open_blob(&self, context: tercet::Context) -> OpenedBlob {
         let source = Some(SourceRef::new(context.node(), SilentSource));
         OpenedBlob { description: self.description, content: None, source }
-    }
-
-    async fn join_trees(
-        &self,
-        _: tercet::Context,
-        _: tercet_blob::Location,
-        _: SourceRef,
-    ) -> tercet_blob::protocol::TreeEntryRef {
-        unreachable!("the tests use the mesh")
     }
 
     async fn join(&self, _: tercet::Context, _: Location, source: Option<SourceRef>) -> Result<Joined, String> {

@@ -32,15 +32,6 @@ impl Blob for FalseLength {
         OpenedBlob { description: self.get_description().await, content, source }
     }
 
-    async fn join_trees(
-        &self,
-        _: tercet::Context,
-        _: tercet_blob::Location,
-        _: SourceRef,
-    ) -> tercet_blob::protocol::TreeEntryRef {
-        unreachable!("the tests use the mesh")
-    }
-
     async fn join(&self, _: Context, _: Location, _: Option<SourceRef>) -> Result<Joined, String> {
         Err("no peers".into())
     }
