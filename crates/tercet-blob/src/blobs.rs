@@ -1,9 +1,6 @@
 //! A node's entry point for blobs.
 
 use std::collections::{HashSet, VecDeque};
-use std::fs::File;
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
@@ -13,13 +10,14 @@ use rustix::process::Resource;
 use tercet::__private::PeerSemaphore;
 use tercet::{Metadata, Node, NodeId, Uri};
 use tokio::task::AbortHandle;
-use tokio_util::sync::CancellationToken;
 
-use crate::content::Content;
-use crate::fetch::Origin;
+use crate::content::{Content, create_tree_storage};
 use crate::host::HostedBlob;
+use crate::hosted_file::load_file;
+use crate::layout::Layout;
 use crate::mesh::{Member, Uploader};
-use crate::storage::{FileStorage, MemoryStorage, run_blocking, run_cancellable};
+use crate::origin::Origin;
+use crate::storage::{MemoryStorage, run_blocking, run_cancellable};
 use crate::traffic::Traffic;
 use crate::transfer::Sender;
 use crate::{BlobConfig, BlobError, BlobRef, BlobStatistics, Fetch, Storage, remove_expired_partial_files};
@@ -58,9 +56,22 @@ impl Blobs {
     ///
     /// The file stays open, so it may be renamed, replaced or removed. If it is modified, fetches of the changed ranges fail.
     pub async fn host_file(&self, path: impl AsRef<Path>) -> Result<BlobRef, BlobError> {
-        let (path, owned_path) = (path.as_ref(), path.as_ref().to_owned());
-        let result = run_cancellable(move |cancellation| hash_file(&owned_path, cancellation)).await;
-        Ok(self.host_content(result.map_err(|error| error.add_path(path))?))
+        let path = path.as_ref().to_owned();
+        Ok(self.host_content(run_cancellable(move |cancellation| load_file(&path, None, cancellation)).await?))
+    }
+
+    /// Like [`host_file`](Self::host_file), and keeps the hash tree in the file `tree_path`, so that later calls need not hash
+    /// the file unless it has changed. It is meant for the [loader](tercet::NodeBuilder::object_loader) of a persistent blob.
+    ///
+    /// The tree has a thousandth of the file's size. Another kind of file at `tree_path` is an error, and is not replaced.
+    pub async fn host_file_with_tree(
+        &self,
+        path: impl AsRef<Path>,
+        tree_path: impl AsRef<Path>,
+    ) -> Result<BlobRef, BlobError> {
+        let (path, tree_path) = (path.as_ref().to_owned(), tree_path.as_ref().to_owned());
+        Ok(self
+            .host_content(run_cancellable(move |cancellation| load_file(&path, Some(&tree_path), cancellation)).await?))
     }
 
     /// Hashes `bytes`, and hosts them for as long as a reference exists.
@@ -72,11 +83,15 @@ impl Blobs {
 
     /// Hashes the first `length` bytes of `storage`, and hosts them for as long as a reference exists.
     pub async fn host_storage(&self, storage: Arc<dyn Storage>, length: u64) -> Result<BlobRef, BlobError> {
-        let content = run_cancellable(move |cancellation| Content::from_storage(storage, length, cancellation)).await?;
+        let content = run_cancellable(move |cancellation| {
+            Content::from_storage(storage, create_tree_storage(Layout::new(length)?)?, length, cancellation)
+        })
+        .await?;
         Ok(self.host_content(content))
     }
 
-    /// Prepares a fetch of `blob`, which this node must hold. It fails if the host is lost and no peer has the rest.
+    /// Prepares a fetch of `blob`, which this node must hold. It fails if the host is lost and no peer has the rest, unless the
+    /// blob is [persistent](Node::host_persistent).
     pub fn fetch(&self, blob: &BlobRef) -> Fetch {
         Fetch::new(self.clone(), Origin::Reference(blob.clone()))
     }
@@ -168,19 +183,4 @@ impl Blobs {
             }
         });
     }
-}
-
-fn hash_file(path: &Path, cancellation: &CancellationToken) -> Result<Content, BlobError> {
-    // Without `O_NONBLOCK`, opening a named pipe waits for a writer.
-    let file = File::options().read(true).custom_flags(rustix::fs::OFlags::NONBLOCK.bits() as i32).open(path)?;
-    let metadata = file.metadata()?;
-    if !metadata.is_file() {
-        return Err(io::Error::new(ErrorKind::InvalidInput, "not a regular file").into());
-    }
-    let result =
-        Content::from_storage(Arc::new(FileStorage::with_offset(file.try_clone()?, 0)), metadata.len(), cancellation);
-    if file.metadata()?.modified()? != metadata.modified()? {
-        return Err(io::Error::other("the file was modified while it was hashed").into());
-    }
-    result
 }

@@ -63,14 +63,14 @@ impl Content {
         Self { staged_file: Some(file).into(), ..self }
     }
 
-    /// Hashes the first `length` bytes of `data`. It blocks.
+    /// Hashes the first `length` bytes of `data` into `tree`. It blocks.
     pub fn from_storage(
         data: Arc<dyn Storage>,
+        tree: Arc<dyn Storage>,
         length: u64,
         cancellation: &CancellationToken,
     ) -> Result<Self, BlobError> {
         let layout = Layout::new(length)?;
-        let tree = create_tree_storage(layout)?;
         let reader = SequentialReader { storage: &*data, offset: 0, cancellation };
         let outboard = PreOrderOutboard { root: [0; 32].into(), tree: layout.tree(), data: Adapter(&*tree) };
         let content = Self::new(layout.describe(bao::outboard(reader, layout.tree(), outboard)?), data, tree)?;

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use tercet::{CallError, ReferenceError};
+use tercet::{CallError, ReferenceError, RejectReason, StreamError};
 
 use crate::BlobHash;
 
@@ -51,6 +51,16 @@ pub enum BlobError {
 }
 
 impl BlobError {
+    /// Returns whether a later connection to the host may succeed.
+    pub(crate) fn is_transient(&self) -> bool {
+        use RejectReason::{NotGranted, Refused, UnknownMethod};
+        match self {
+            Self::Call(CallError::NotExecuted(NotGranted { .. } | Refused(_) | UnknownMethod { .. })) => false,
+            Self::Stream(cause) => find_abort_message(cause).is_none(),
+            error => matches!(error, Self::Reference(_) | Self::Call(_)),
+        }
+    }
+
     /// Names the file of a local error.
     pub(crate) fn add_path(self, path: &Path) -> Self {
         match self {
@@ -71,4 +81,12 @@ pub(crate) fn add_path(error: io::Error, path: &Path) -> io::Error {
 
 pub(crate) fn flatten_result<T>(result: Result<Result<T, String>, CallError>) -> Result<T, BlobError> {
     result?.map_err(BlobError::Refused)
+}
+
+/// Returns the message of a stream that has failed because its source has.
+pub(crate) fn find_abort_message(error: &io::Error) -> Option<&String> {
+    match error.get_ref()?.downcast_ref()? {
+        StreamError::Aborted(message) => Some(message),
+        _ => None,
+    }
 }

@@ -6,24 +6,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use scopeguard::ScopeGuard;
-use tercet::{ByteStream, Metadata, ProgressReporter, Reconnecting, ReferenceError, Remote, SessionError, Uri};
+use tercet::{ByteStream, Metadata, ProgressReporter, Remote};
 use tokio::io::AsyncReadExt;
 use tokio::time::Instant;
 
 use crate::content::{Content, create_tree_storage};
 use crate::layout::{Layout, MAX_BLOB_BYTES};
 use crate::mesh::{Member, download_pieces};
+use crate::origin::{Origin, RECONNECT_DELAY};
 use crate::partial::PartialFile;
 use crate::piece_set::PieceSet;
-use crate::protocol::{MAX_INLINE_BYTES, OpenedBlob, SourceRef, add_metadata};
+use crate::protocol::{MAX_INLINE_BYTES, OpenedBlob, SourceRef};
 use crate::storage::{MemoryStorage, run_blocking, run_cancellable};
 use crate::{BlobError, BlobHash, BlobRef, Blobs, Description, Storage, remove_expired_partial_files};
 
 const DEFAULT_MAX_MEMORY_BYTES: u64 = 1 << 30;
-const DEFAULT_RECONNECT_TIMEOUT: Duration = Duration::from_secs(60);
-const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 const REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// A fetch that has received no byte for this long leaves its partial file to one that waits for it.
 const SUPERSEDE_DELAY: Duration = Duration::from_secs(3);
@@ -61,12 +61,6 @@ pub struct Progress {
     pub length: u64,
 }
 
-#[derive(Debug)]
-pub(crate) enum Origin {
-    Reference(BlobRef),
-    Uri(Uri),
-}
-
 /// The result of `open_blob`.
 enum Body {
     /// The verified content of a small blob.
@@ -76,7 +70,7 @@ enum Body {
 
 impl Fetch {
     pub(crate) fn new(blobs: Blobs, origin: Origin) -> Self {
-        let (reconnect_timeout, progress_callback) = (DEFAULT_RECONNECT_TIMEOUT, Box::new(|_| ()));
+        let (reconnect_timeout, progress_callback) = (origin.get_default_timeout(blobs.node()), Box::new(|_| ()));
         Self {
             reporter: blobs.node().find_progress_reporter(),
             metadata: Metadata::default(),
@@ -101,7 +95,8 @@ impl Fetch {
         Self { max_length: Some(byte_count), ..self }
     }
 
-    /// Sets how long a [`fetch_uri`](Blobs::fetch_uri) that has lost its host keeps trying without progress. Default: 60 s.
+    /// Sets how long a fetch that has lost its host keeps trying without progress. Default: 60 s for
+    /// [`fetch_uri`](Blobs::fetch_uri), and `stream_queue_timeout` for a persistent blob. Other fetches do not try again.
     pub fn reconnect_timeout(self, timeout: Duration) -> Self {
         Self { reconnect_timeout: timeout, ..self }
     }
@@ -179,11 +174,23 @@ impl Fetch {
     }
 
     async fn open(&mut self, default_max_length: u64) -> Result<(Description, Body), BlobError> {
-        let blob = match &self.origin {
-            Origin::Reference(blob) => blob.clone(),
-            Origin::Uri(uri) => self.blobs.node().connect(uri).await?,
-        };
-        let blob = add_metadata(blob, &self.metadata);
+        let started_at = Instant::now();
+        loop {
+            match self.try_open(default_max_length).await {
+                Err(error)
+                    if error.is_transient()
+                        && self.origin.is_restorable()
+                        && started_at.elapsed() < self.reconnect_timeout =>
+                {
+                    tokio::time::sleep(RECONNECT_DELAY).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn try_open(&mut self, default_max_length: u64) -> Result<(Description, Body), BlobError> {
+        let blob = self.origin.connect(self.blobs.node(), &self.metadata).await?;
         let OpenedBlob { description, content, source } = blob.open_blob().cancel_on_drop().await?;
         let Description { hash, length } = description;
         let max_length = self.max_length.unwrap_or(default_max_length).min(MAX_BLOB_BYTES);
@@ -288,7 +295,10 @@ impl Fetch {
         let mut member = blobs.create_member(content, metadata.clone());
         let mut reported_arrival_at = *content.last_arrival_at.lock();
         let (layout, mut last_progress_at) = (content.layout(), Instant::now());
+        let reopen = || origin.reopen(blobs.node(), metadata, content.description());
         loop {
+            let (source, may_reopen) =
+                (host.1.clone(), origin.can_reopen() && last_progress_at.elapsed() < *reconnect_timeout);
             let report_progress = |pieces: &PieceSet| {
                 let verified_bytes = layout.count_bytes(pieces);
                 if reported_bytes.replace(verified_bytes) != Some(verified_bytes) {
@@ -303,22 +313,24 @@ impl Fetch {
                 let is_superseded = last_progress_at.max(arrival_at).elapsed() >= SUPERSEDE_DELAY && has_waiter();
                 if is_superseded { Err(BlobError::Superseded) } else { Ok(()) }
             };
-            let result = download_pieces(blobs, &host.0, host.1, &mut member, content, report_progress).await;
-            match (result, &*origin) {
-                (Ok(()), _) => return Ok(member),
-                (
-                    Err(error @ (BlobError::Reference(_) | BlobError::Call(_) | BlobError::Stream(_))),
-                    Origin::Uri(uri),
-                ) => {
-                    let remaining = reconnect_timeout.saturating_sub(last_progress_at.elapsed());
-                    host = tokio::select! {
-                        result = reopen_blob(blobs, uri, metadata, content.description()) => result?,
-                        () = tokio::time::sleep(remaining) => return Err(error),
-                        () = wait_for_waiter(&has_waiter) => return Err(BlobError::Superseded),
-                    };
+            // The peers go on delivering while the host restarts.
+            let result = tokio::select! {
+                result = download_pieces(blobs, &host.0, host.1, &mut member, content, report_progress) => result,
+                Ok(new_host) = source.closed().then(|_| reopen()), if may_reopen => {
+                    host = new_host;
+                    continue;
                 }
-                (Err(error), _) => return Err(error),
-            }
+            };
+            let error = match result {
+                Ok(()) => return Ok(member),
+                Err(error) if error.is_transient() && origin.can_reopen() => error,
+                Err(error) => return Err(error),
+            };
+            host = tokio::select! {
+                result = reopen() => result?,
+                () = tokio::time::sleep(reconnect_timeout.saturating_sub(last_progress_at.elapsed())) => return Err(error),
+                () = wait_for_waiter(&has_waiter) => return Err(BlobError::Superseded),
+            };
         }
     }
 }
@@ -345,29 +357,5 @@ async fn write_inline(storage: Arc<dyn Storage>, bytes: Bytes) -> std::io::Resul
 async fn wait_for_waiter(has_waiter: impl Fn() -> bool) {
     while !has_waiter() {
         tokio::time::sleep(RECONNECT_DELAY).await;
-    }
-}
-
-/// Waits until `uri` is reachable again.
-async fn reopen_blob(
-    blobs: &Blobs,
-    uri: &Uri,
-    metadata: &Metadata,
-    expected: Description,
-) -> Result<(BlobRef, SourceRef), BlobError> {
-    let mut connection = Reconnecting::<BlobRef>::new(blobs.node(), uri.clone());
-    loop {
-        tokio::time::sleep(RECONNECT_DELAY).await;
-        let blob = connection.next_reference().await.ok_or(ReferenceError::Session(SessionError::LocalShutdown))?;
-        let blob = add_metadata(blob, metadata);
-        match blob.open_blob().cancel_on_drop().await {
-            Ok(OpenedBlob { description, source: Some(source), .. }) if description == expected => {
-                return Ok((blob, source));
-            }
-            Ok(opened) => {
-                return Err(BlobError::UnexpectedHash { expected: expected.hash, actual: opened.description.hash });
-            }
-            Err(_) => connection = Reconnecting::new(blobs.node(), uri.clone()),
-        }
     }
 }

@@ -17,7 +17,10 @@ const LENGTH: usize = 300_000;
 static BYTES: LazyLock<Vec<u8>> = LazyLock::new(|| (0..LENGTH).map(|index| (index % 251) as u8).collect());
 static CONTENT: LazyLock<Content> = LazyLock::new(|| {
     let storage = Arc::new(MemoryStorage::from_bytes(BYTES.clone().into()));
-    Content::from_storage(storage, LENGTH as u64, &CancellationToken::new()).expect("memory can be read")
+    let tree =
+        crate::content::create_tree_storage(crate::layout::Layout::new(LENGTH as u64).expect("the length is valid"));
+    Content::from_storage(storage, tree.expect("it is in memory"), LENGTH as u64, &CancellationToken::new())
+        .expect("memory can be read")
 });
 
 /// Whatever decodes as a set of pieces must encode to the same bytes.

@@ -37,9 +37,11 @@ mod fetch;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod host;
+mod hosted_file;
 mod layout;
 mod location;
 mod mesh;
+mod origin;
 mod partial;
 mod piece_set;
 pub mod protocol;

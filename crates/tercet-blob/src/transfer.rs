@@ -160,8 +160,9 @@ mod tests {
 
     use super::*;
     use crate::Storage;
+    use crate::content::create_tree_storage;
+    use crate::layout::Layout;
     use crate::mesh::{Role, SourceObject, Uploader};
-    use crate::storage::MemoryStorage;
 
     /// Its pieces have two segments.
     const LENGTH: u64 = (4 << 30) + 1;
@@ -189,12 +190,12 @@ mod tests {
     async fn interrupted_read_of_a_piece_continues_at_its_next_segment() -> anyhow::Result<()> {
         let (node, traffic) = (Node::builder().start().await?, Arc::new(Traffic::default()));
         let storage = Arc::new(Zeros { failing_offset: None.into() });
-        let original = Arc::new(Content::from_storage(storage.clone(), LENGTH, &Default::default())?);
+        let create_tree = || create_tree_storage(Layout::new(LENGTH)?).map_err(BlobError::from);
+        let original = Arc::new(Content::from_storage(storage.clone(), create_tree()?, LENGTH, &Default::default())?);
         let uploader =
             Uploader::new(Sender::new(original.clone(), traffic.clone(), None, None), original.layout(), true);
         let source = SourceRef::new(&node, SourceObject { uploader, role: Role::Host { recipient: node.id() } });
-        let tree = Arc::new(MemoryStorage::with_length(original.layout().tree().outboard_size())?);
-        let copy = Arc::new(Content::new(original.description(), storage.clone(), tree)?);
+        let copy = Arc::new(Content::new(original.description(), storage.clone(), create_tree()?)?);
         let mut pieces = PieceSet::empty(original.layout().piece_count());
         pieces.insert(0);
 

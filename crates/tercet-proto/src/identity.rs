@@ -162,8 +162,13 @@ impl ObjectId {
         self.host
     }
 
+    /// Returns whether references to the object survive a restart of its host.
+    pub fn is_persistent(&self) -> bool {
+        self.number & PERSISTENT_NUMBER_BIT != 0
+    }
+
     fn get_identity(&self) -> (NodeId, Option<Incarnation>, u64) {
-        (self.host, Some(self.incarnation).filter(|_| self.number & PERSISTENT_NUMBER_BIT == 0), self.number)
+        (self.host, Some(self.incarnation).filter(|_| !self.is_persistent()), self.number)
     }
 }
 

@@ -8,7 +8,7 @@ use futures_util::future::{BoxFuture, FusedFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use rand::Rng;
-use tercet::{CallError, ReferenceError, ReferenceState, RejectReason, Remote, StreamError};
+use tercet::{CallError, ReferenceError, ReferenceState, RejectReason, Remote};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::member::{Member, Registration};
@@ -18,7 +18,7 @@ use super::sources::{Source, Sources};
 use super::uploader::{ADMISSION_TIMEOUT, OFFER_TIMEOUT, PeerMessage, Uploader};
 use super::window::{Distance, Windows};
 use crate::content::Content;
-use crate::error::flatten_result;
+use crate::error::{find_abort_message, flatten_result};
 use crate::piece_set::PieceSet;
 use crate::protocol::{BlobRef, EndedOffer, Introduction, Offer, OfferRequest, Peers, SourceRef, add_metadata};
 use crate::transfer::Receiver;
@@ -436,7 +436,7 @@ impl<'a> Download<'a> {
             return Err(cause.into());
         }
         match &error {
-            BlobError::Stream(cause) if let Some(StreamError::Aborted(message)) = find_stream_error(cause) => {
+            BlobError::Stream(cause) if let Some(message) = find_abort_message(cause) => {
                 Err(BlobError::Refused(message.clone()))
             }
             _ => Err(error),
@@ -449,8 +449,4 @@ impl<'a> Download<'a> {
             _ => None,
         }
     }
-}
-
-fn find_stream_error(error: &io::Error) -> Option<&StreamError> {
-    error.get_ref()?.downcast_ref()
 }

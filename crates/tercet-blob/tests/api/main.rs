@@ -3,6 +3,7 @@
 mod authority;
 mod bad_input;
 mod mesh;
+mod persistence;
 mod resumption;
 mod single_recipient;
 mod support;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use tercet::{ByteStream, CallError, Reference, RejectReason};
-use tercet_blob::{Description, Fetch, Progress, Storage};
+use tercet_blob::{BlobError, Description, Fetch, Progress, Storage};
 
 use crate::destination::Destination;
 
@@ -28,8 +28,12 @@ pub async fn download_blob(fetch: Fetch, destination: Destination, progress_bar:
         return Ok(fetch.save(path).await?);
     }
     // Ranges arrive in any order, which a pipe or a device cannot take.
-    let file = tempfile::tempfile().context("cannot create a temporary file")?;
-    let description = fetch.write_to(Arc::new(TemporaryFile(file.try_clone()?))).await?;
+    let describe_file = || format!("cannot keep the blob in a temporary file in {:?} (TMPDIR)", std::env::temp_dir());
+    let file = tempfile::tempfile().with_context(describe_file)?;
+    let description = match fetch.write_to(Arc::new(TemporaryFile(file.try_clone()?))).await {
+        result @ Err(BlobError::Io(_)) => result.with_context(describe_file)?,
+        result => result?,
+    };
     destination.write_stream(ByteStream::from_file(file)).await?;
     Ok(description)
 }

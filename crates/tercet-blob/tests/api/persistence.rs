@@ -1,0 +1,111 @@
+//! Blobs that outlive their host's process.
+
+use std::net::SocketAddr;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use tercet::{Node, NodeKey};
+use tercet_blob::{BlobConfig, BlobError, BlobHash, BlobRef, Blobs};
+
+use crate::support::*;
+
+/// Starts the node with the state in `directory`, whose loader hosts the file `content` there.
+async fn start_host(directory: &Path, address: SocketAddr) -> Result<(Node, Arc<Mutex<Option<Blobs>>>)> {
+    let (path, loaded) = (directory.join("content"), Arc::new(Mutex::new(None)));
+    let slot = Arc::downgrade(&loaded);
+    let builder = Node::builder().key(NodeKey::from_bytes([1; 32])).state_directory(directory.join("state"));
+    let builder = builder.listen(address).object_loader(move |node, _| {
+        let (blobs, path): (_, PathBuf) = (Blobs::new(&node, BlobConfig::default()), path.clone());
+        slot.upgrade().inspect(|slot| *slot.lock() = Some(blobs.clone()));
+        async move { blobs.host_file_with_tree(&path, path.with_extension("tree")).await.map(Some) }
+    });
+    Ok((builder.start().await?, loaded))
+}
+
+/// Restarts the host of `content` once `recipient_count` saves have half of it, after their giver has stopped. The new host has
+/// `new_content`. Returns the saves' results, and the bytes that the new host has sent.
+async fn restart_during_saves(
+    directory: &Path,
+    [content, new_content]: [&bytes::Bytes; 2],
+    recipient_count: usize,
+) -> Result<(Vec<Result<(), BlobError>>, u64)> {
+    std::fs::write(directory.join("content"), new_content)?;
+    let (host, _) = start_host(directory, ([127, 0, 0, 1], 0).into()).await?;
+    let address = host.local_address().expect("it listens");
+    let (blob, gate) =
+        GatedStorage::host(&Blobs::new(&host, BlobConfig::default()), content, content.len() / 2).await?;
+    let giver = start_node().await?;
+    let giver_blob: BlobRef = give_blob(&host.host_persistent(1.into(), blob)?, &giver).await?;
+    let mut saves = Vec::new();
+    for (index, recipient) in try_join_all((0..recipient_count).map(|_| start_node())).await?.iter().enumerate() {
+        let fetch = recipient.fetch(&give_blob(&giver_blob, recipient).await?);
+        saves.push(RunningSave::start(fetch, &directory.join(index.to_string())));
+    }
+    try_join_all(saves.iter().map(|save| save.wait_for_bytes(content.len() / 8))).await?;
+    giver.node().shutdown_within(Duration::ZERO).await;
+    host.shutdown_within(Duration::ZERO).await;
+    drop((host, gate));
+
+    let (_host, loaded) = start_host(directory, address).await?;
+    let results = try_join_all(saves.into_iter().map(RunningSave::join)).await?;
+    let sent_bytes = loaded.lock().as_ref().map_or(0, |blobs| blobs.statistics().sent_bytes);
+    Ok((results.into_iter().map(|result| result.map(drop)).collect(), sent_bytes))
+}
+
+#[tokio::test]
+async fn fetches_continue_after_a_restart_without_their_giver() -> Result<()> {
+    for recipient_count in [1, 4] {
+        let (directory, content) = (tempfile::tempdir()?, create_content(0, 8 * MIB));
+        let (results, sent_bytes) = restart_during_saves(directory.path(), [&content; 2], recipient_count).await?;
+        for (index, result) in results.into_iter().enumerate() {
+            result?;
+            assert!(std::fs::read(directory.path().join(index.to_string()))? == content);
+        }
+        assert!((1..(recipient_count * content.len()) as u64).contains(&sent_bytes), "sent_bytes={sent_bytes}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn other_content_after_a_restart_is_refused() -> Result<()> {
+    let (directory, contents) = (tempfile::tempdir()?, [0, 1].map(|seed| create_content(seed, 8 * MIB)));
+    let (results, _) = restart_during_saves(directory.path(), contents.each_ref(), 1).await?;
+    assert!(matches!(results[..], [Err(BlobError::UnexpectedHash { .. })]), "{results:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn tree_file_is_reused_unless_it_is_damaged_or_outdated() -> Result<()> {
+    let (node, directory) = (start_node().await?, tempfile::tempdir()?);
+    let (path, tree_path) = (directory.path().join("content"), directory.path().join("tree"));
+    // Returns the inode of the tree file, which changes when that is replaced.
+    let host_file = async |content: &[u8]| {
+        let blob = node.host_file_with_tree(&path, &tree_path).await?;
+        assert!(node.fetch(&blob).expect_hash(BlobHash::compute(content)).to_bytes().await? == content);
+        anyhow::Ok(tree_path.metadata()?.ino())
+    };
+    for (seed, length) in [(0, 0), (1, MIB), (2, MIB + 1)] {
+        let content = create_content(seed, length);
+        std::fs::write(&path, &content)?;
+        let inode = host_file(&content).await?;
+        assert_eq!(host_file(&content).await?, inode);
+        std::fs::File::options().write(true).open(&tree_path)?.write_all_at(b"damage", 200)?;
+        assert_ne!(host_file(&content).await?, inode);
+    }
+    let content = std::fs::read(&path)?;
+    assert!(matches!(node.host_file_with_tree(&path, &path).await, Err(BlobError::Io(_))));
+    assert!(std::fs::read(&path)? == content);
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn file_with_more_than_its_reported_length_is_refused() -> Result<()> {
+    assert!(matches!(start_node().await?.host_file("/proc/self/status").await, Err(BlobError::Io(_))));
+    Ok(())
+}
