@@ -79,7 +79,7 @@ run_slot() {
     tail --bytes 4000 "$directory.log" >"$directory/summary/launcher.log"
     head --bytes 4000 "$directory/nodes.log" >"$directory/summary/nodes.log" || true
     tar --create --xz --file "$archive_directory/$name.$host_index.tar.xz" --directory "$directory/summary" .
-    [[ ${KEEP_HISTORY:-} ]] || rm -rf "$directory"/{history,baseline-history,measurements}
+    [[ ${KEEP_HISTORY:-} ]] || rm -rf "$directory"/{history,baseline-history,measurements,state}
 }
 
 # report_fleet OUTPUT_DIRECTORY ARCHIVE_DIRECTORY...: merges the archives of each run. The exit status is the highest of the reports'.

@@ -29,6 +29,8 @@ pub const SUMMARY_DIRECTORY: &str = "summary";
 /// The two files in `SUMMARY_DIRECTORY`.
 pub const SUMMARY_FILE: &str = "measurements.bin";
 pub const COMPACT_HISTORY_FILE: &str = "history.bin";
+/// For each shard, the store of its persistent objects and resumable uploads, and its node's state directory.
+pub const STATE_DIRECTORY: &str = "state";
 /// A Prometheus service discovery file for each node.
 pub const TARGET_DIRECTORY: &str = "targets";
 
@@ -44,5 +46,11 @@ pub const FILES: [&str; 10] = [
     MARKDOWN_REPORT_FILE,
     HTML_REPORT_FILE,
 ];
-pub const SUBDIRECTORIES: [&str; 5] =
-    [HISTORY_DIRECTORY, BASELINE_HISTORY_DIRECTORY, MEASUREMENT_DIRECTORY, SUMMARY_DIRECTORY, TARGET_DIRECTORY];
+pub const SUBDIRECTORIES: [&str; 6] = [
+    HISTORY_DIRECTORY,
+    BASELINE_HISTORY_DIRECTORY,
+    MEASUREMENT_DIRECTORY,
+    STATE_DIRECTORY,
+    SUMMARY_DIRECTORY,
+    TARGET_DIRECTORY,
+];

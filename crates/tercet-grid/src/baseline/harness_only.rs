@@ -31,7 +31,7 @@ impl Transport for HarnessOnly {
 
     async fn call(&'static self, peer: NodeIndex, call: Call) -> Result<Answer> {
         for artifact in call.list_artifacts().into_iter().flatten() {
-            check_artifact(Verifier::new(artifact).read_stream(artifact.create_stream()).await)?;
+            check_artifact(Verifier::new(artifact).read_stream(artifact.create_stream(0)).await)?;
         }
         match call {
             Call::Object(token, call) => Ok(self.objects.handle_call(token.object, call).await),

@@ -15,7 +15,7 @@ use crate::{
     harness::{
         driver::Driver,
         history::ReferenceHistory,
-        message::{Method, Reply},
+        message::{CallOutcome, Method, Reply},
         schedule::{CallShape, Transfer},
         system::ObjectReference,
     },
@@ -28,19 +28,19 @@ pub struct TokenReference<T: 'static> {
     token: Token,
 }
 
-/// Each future returns whether its call succeeded.
 impl<T: Transport> TokenReference<T> {
     pub fn new(driver: &'static Driver, transport: &'static T, token: Token) -> Self {
         Self { history: ReferenceHistory::acquire(driver, token.object), transport, token }
     }
 
-    fn call(&self, method: Method, shape: CallShape) -> impl Future<Output = bool> + use<T> {
+    fn call(&self, method: Method, shape: CallShape) -> impl Future<Output = CallOutcome> + use<T> {
         let history = self.history.clone();
         let (sent, request) = history.record_send(method, shape, history.driver.call_timeout());
         let call = match method {
             Method::Query => ObjectCall::Query(request),
             Method::Get => ObjectCall::Get(request),
             Method::Put => ObjectCall::Put(request),
+            Method::GetUploadOffset => unreachable!("a baseline resumes no upload"),
         };
         let answer = self.transport.call(self.token.object.host, Call::Object(self.token, call)).inspect(|answer| {
             if let (&Ok(Answer::Reply(_, handler_us)), Some(recorder)) = (answer, PhaseRecorder::get_current()) {
@@ -72,16 +72,17 @@ impl<T: Transport> ObjectReference for TokenReference<T> {
         &self.history
     }
 
-    fn query(&self, shape: CallShape) -> impl Future<Output = bool> + use<T> {
+    fn query(&self, shape: CallShape) -> impl Future<Output = CallOutcome> + use<T> {
         self.call(Method::Query, shape)
     }
 
     fn transfer_artifact(
-        &self,
+        self: &Arc<Self>,
         Transfer { is_upload, byte_count }: Transfer,
         _: Class,
     ) -> impl Future<Output = bool> + use<T> {
         self.call(if is_upload { Method::Put } else { Method::Get }, CallShape { byte_count, ..CallShape::default() })
+            .map(CallOutcome::is_success)
     }
 }
 

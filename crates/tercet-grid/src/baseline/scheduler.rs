@@ -18,7 +18,7 @@ use super::{
 use crate::{
     harness::{
         driver::Driver,
-        message::ObjectDescriptor,
+        message::{CallOutcome, ObjectDescriptor},
         object::describe_shared_object,
         schedule::{Assignment, CallShape, WorkRates, draw_assignments},
         system::{ObjectReference, START_TIMEOUT},
@@ -102,8 +102,12 @@ impl<T: Transport> Scheduler<T> {
             let object = reference.history.object;
             giver_calls.extend(object.is_fresh.then(|| reference.manage_object(ObjectCall::Create).left_future()));
             for _ in 0..handoff.giver_call_count {
-                giver_calls
-                    .push(reference.query_unscored(CallShape::draw(&driver.workload().calls, &mut rng)).right_future());
+                giver_calls.push(
+                    reference
+                        .query_unscored(CallShape::draw(&driver.workload().calls, &mut rng))
+                        .map(CallOutcome::is_success)
+                        .right_future(),
+                );
             }
             let is_output = handoff.is_used && outputs.next() == Some(true);
             gifts.push(Gift {

@@ -71,7 +71,7 @@ impl Objects {
     pub async fn handle_call(&self, descriptor: ObjectDescriptor, call: ObjectCall) -> Answer {
         self.driver.wait_for_start().await;
         let start = Instant::now();
-        let create_object = || HostedObject::create(self.driver, descriptor, None).into();
+        let create_object = || HostedObject::create(self.driver, descriptor, None, None).into();
         let object = self.objects.lock().entry(descriptor.id).or_insert_with(create_object).clone();
         let create_answer = |reply| Answer::Reply(reply, start.elapsed().as_micros() as u32);
         match call {

@@ -6,6 +6,7 @@ use std::{hash::Hasher, io, time::Instant};
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use serde::{Deserialize, Serialize};
 use tercet::ByteStream;
 use twox_hash::XxHash3_64;
 
@@ -40,7 +41,7 @@ pub fn generate_bytes(seed: u64, length: usize) -> Vec<u8> {
 }
 
 /// Identifies the contents of an artifact.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Artifact {
     pub seed: u64,
     pub byte_count: u64,
@@ -54,9 +55,15 @@ impl Artifact {
 
     /// Generates the artifact on demand. The last chunk ends with the digest.
     pub fn generate_chunks(self) -> impl Iterator<Item = Bytes> + Send {
+        self.generate_chunks_from(0)
+    }
+
+    /// Omits the chunks before `start`, a multiple of [`CHUNK_BYTES`]. The digest covers the others.
+    pub fn generate_chunks_from(self, start: u64) -> impl Iterator<Item = Bytes> + Send {
         let mut hasher = XxHash3_64::new();
         let (mut rng, recorder) = (SmallRng::seed_from_u64(self.seed), PhaseRecorder::get_current());
-        (0..self.byte_count.max(1)).step_by(CHUNK_BYTES).map(move |offset| {
+        (0..start / CHUNK_BYTES as u64).for_each(|_| _ = rng.random::<u64>());
+        (start..self.byte_count.max(1)).step_by(CHUNK_BYTES).map(move |offset| {
             let (remaining_bytes, step) =
                 (self.byte_count - offset, recorder.as_ref().map(|recorder| (recorder, Instant::now())));
             let mut chunk = generate_bytes(rng.random(), remaining_bytes.min(CHUNK_BYTES as u64) as usize);
@@ -71,10 +78,10 @@ impl Artifact {
         })
     }
 
-    /// Returns a stream that lets other tasks run between its chunks.
-    pub fn create_stream(self) -> ByteStream {
-        let mut chunks = self.generate_chunks();
-        if self.byte_count <= CHUNK_BYTES as u64 {
+    /// Returns a stream of the chunks from `start` on, which lets other tasks run between them.
+    pub fn create_stream(self, start: u64) -> ByteStream {
+        let mut chunks = self.generate_chunks_from(start);
+        if self.byte_count - start <= CHUNK_BYTES as u64 {
             return chunks.next().unwrap_or_default().into();
         }
         ByteStream::from_stream(futures_util::stream::unfold(chunks, async |mut chunks| {
@@ -84,10 +91,10 @@ impl Artifact {
     }
 
     /// Like [`Self::create_stream`]. The seed determines whether it is in the `known_length_share` of `spec`.
-    pub fn create_declared_stream(self, spec: &Artifacts) -> ByteStream {
+    pub fn create_declared_stream(self, start: u64, spec: &Artifacts) -> ByteStream {
         match SmallRng::seed_from_u64(!self.seed).random_bool(spec.known_length_share) {
-            true => self.create_stream().with_length(self.byte_count + DIGEST_BYTES as u64),
-            false => self.create_stream(),
+            true => self.create_stream(start).with_length(self.byte_count - start + DIGEST_BYTES as u64),
+            false => self.create_stream(start),
         }
     }
 
@@ -182,7 +189,7 @@ mod tests {
         let mut declared_count = 0;
         for seed in 0..200 {
             let artifact = Artifact { seed, byte_count: CHUNK_BYTES as u64 + 1 };
-            let stream = artifact.create_declared_stream(&spec);
+            let stream = artifact.create_declared_stream(0, &spec);
             declared_count += usize::from(stream.length().is_some());
             assert_eq!(Verifier::new(artifact).read_stream(stream).await, TransferOutcome::Intact);
         }

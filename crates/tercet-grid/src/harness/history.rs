@@ -9,7 +9,7 @@ use tercet_check::{CallId, Event, GiftId, NodeName, ObjectId, Outcome, Reference
 use super::{
     artifact::generate_bytes,
     driver::Driver,
-    message::{Method, ObjectDescriptor, Reply, Request},
+    message::{CallOutcome, Method, ObjectDescriptor, Reply, Request},
     schedule::CallShape,
 };
 use crate::measure::ObjectEvent;
@@ -69,14 +69,14 @@ impl ReferenceHistory {
             service_us: shape.service_time.as_micros() as u64,
             data: generate_bytes(self.id.0 ^ u64::from(position).reverse_bits(), shape.request_bytes).into(),
         };
-        let (call, streaming) = (request.call(), method != Method::Query);
+        let (call, streaming) = (request.call(), matches!(method, Method::Get | Method::Put));
         let (digest, deadline_ms) = (request.compute_digest(), timeout.as_millis() as u32);
         self.driver.record(Event::Send { call, method: method as u8, digest, deadline_ms, streaming });
         (SentCall { id: call, reply_bytes: if streaming { 0 } else { shape.byte_count } }, request)
     }
 
-    /// Records the end of `call`. Returns whether it has a correct result.
-    pub fn record_end(&self, call: SentCall, result: Result<&Reply, &CallError>) -> bool {
+    /// Records the end of `call`. Only a correct result is a success.
+    pub fn record_end(&self, call: SentCall, result: Result<&Reply, &CallError>) -> CallOutcome {
         let outcome = match result {
             Ok(reply) => Outcome::Result(reply.compute_digest()),
             Err(CallError::NotExecuted(RejectReason::Expired { .. })) => Outcome::Expired,
@@ -85,9 +85,12 @@ impl ReferenceHistory {
             Err(CallError::OutcomeUnknown(_)) => Outcome::Unknown,
         };
         self.driver.record(Event::End { call: call.id, outcome });
-        let Ok(reply) = result.inspect_err(|error| self.log_failure(error)) else { return false };
+        let Ok(reply) = result.inspect_err(|error| self.log_failure(error)) else {
+            return if outcome == Outcome::Unknown { CallOutcome::Unknown } else { CallOutcome::Failure };
+        };
         let verdict = self.state.lock().check_reply(call, self.object.id, reply);
-        verdict.map_err(|error| self.driver.meter().record_wrong_answer(format!("call {}: {error}", call.id))).is_ok()
+        let record_error = |error| self.driver.meter().record_wrong_answer(format!("call {}: {error}", call.id));
+        verdict.map_err(record_error).is_ok().into()
     }
 
     /// Records the end of the handoff `gift`. Returns `confirmed`.

@@ -8,6 +8,7 @@ use tokio::sync::oneshot;
 
 use super::{
     driver::Driver,
+    message::CallOutcome,
     schedule::{Activity, CallShape, Job, Operation, WorkRates},
     system::ObjectReference,
     traffic::{OperationGroup, ScoredReference},
@@ -45,21 +46,22 @@ impl<R: ObjectReference> RunningJob<R> {
         &mut self,
         reference: Arc<ScoredReference<R>>,
         is_used: bool,
-    ) -> Option<impl Future<Output = Option<FirstCall>> + Send + use<R>> {
+    ) -> Option<impl Future<Output = Result<FirstCall, CallOutcome>> + Send + use<R>> {
         let first_call = is_used.then(|| self.make_first_call(&reference));
         if is_used { &mut self.used_references } else { &mut self.unused_references }.push(reference);
         first_call
     }
 
-    /// Runs `first_calls` in the background. The result ends with them, and is `None` if one failed.
-    pub fn spawn_first_calls<F: Future<Output = Option<FirstCall>> + Send + 'static>(
+    /// Runs `first_calls` in the background. The result ends with them, and is `None` if one has no result.
+    pub fn spawn_first_calls<F: Future<Output = Result<FirstCall, CallOutcome>> + Send + 'static>(
         &self,
         first_calls: Vec<F>,
     ) -> impl Future<Output = Option<JobTiming>> + use<R, F> {
         let (driver, (sender, receiver)) = (self.group.driver, oneshot::channel());
         self.group.spawn(join_all(first_calls).map(|calls| {
-            let calls: Option<Vec<_>> = calls.into_iter().collect();
-            calls.is_some_and(|calls| sender.send(calls).is_ok())
+            let has_failure = calls.iter().any(|call| matches!(call, Err(CallOutcome::Failure)));
+            let calls: Result<Vec<_>, _> = calls.into_iter().collect();
+            calls.map_or(!has_failure, |calls| sender.send(calls).is_ok())
         }));
         let arrival_time = self.arrival_time;
         receiver.map(move |calls| Some(summarize_first_calls(calls.ok()?, arrival_time, driver.now())))
@@ -106,14 +108,14 @@ impl<R: ObjectReference> RunningJob<R> {
     fn make_first_call(
         &mut self,
         reference: &Arc<ScoredReference<R>>,
-    ) -> impl Future<Output = Option<FirstCall>> + Send + use<R> {
+    ) -> impl Future<Output = Result<FirstCall, CallOutcome>> + Send + use<R> {
         let driver = self.group.driver;
         let shape = CallShape::draw(&driver.workload().calls, &mut self.rng);
         let transfers: Vec<_> =
             self.job.activity.list_transfers().map(|transfer| (reference.clone(), transfer)).collect();
         let host = reference.recorded.history().object.host;
         let (recorder, call) = PhaseRecorder::record_operation(|| reference.recorded.query_unscored(shape));
-        call.map(move |is_success| {
+        call.map(move |outcome| {
             let now = driver.now();
             for (reference, transfer) in transfers {
                 reference.start_transfer(now, transfer);
@@ -122,7 +124,8 @@ impl<R: ObjectReference> RunningJob<R> {
             // The service time is in `Unknown` if the host does not report its handler's time.
             let unreported_service_time = phases.subtract_duration(Phase::Handler, shape.service_time);
             phases.subtract_duration(Phase::Unknown, unreported_service_time);
-            is_success.then(|| FirstCall { result_time: now.saturating_sub(shape.service_time), host, phases })
+            let call = FirstCall { result_time: now.saturating_sub(shape.service_time), host, phases };
+            if outcome.is_success() { Ok(call) } else { Err(outcome) }
         })
     }
 }

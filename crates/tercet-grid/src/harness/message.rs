@@ -18,6 +18,7 @@ pub enum Method {
     Query,
     Get,
     Put,
+    GetUploadOffset,
 }
 
 impl Method {
@@ -29,6 +30,7 @@ impl Method {
             Self::Query => "query",
             Self::Get => "get",
             Self::Put => "put",
+            Self::GetUploadOffset => "get_upload_offset",
         }
     }
 }
@@ -77,6 +79,27 @@ impl Reply {
 
 fn compute_digest(fields: [u64; 4], data: &[u8]) -> Digest {
     (XxHash3_64::oneshot(fields.map(u64::to_le_bytes).as_flattened()) ^ XxHash3_64::oneshot(data)) as Digest
+}
+
+/// How a call ended for its caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallOutcome {
+    Success,
+    /// The call may have run, or its artifact was interrupted. The reference may still work.
+    Unknown,
+    Failure,
+}
+
+impl CallOutcome {
+    pub fn is_success(self) -> bool {
+        self == Self::Success
+    }
+}
+
+impl From<bool> for CallOutcome {
+    fn from(is_success: bool) -> Self {
+        if is_success { Self::Success } else { Self::Failure }
+    }
 }
 
 /// How an artifact ended for its reader.

@@ -1,6 +1,7 @@
 //! An object of a shard, which records each call that it runs.
 
 use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tercet_check::{Event, NodeName, ObjectId};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -9,12 +10,22 @@ use super::{
     driver::Driver,
     history::record_object_event,
     message::{ObjectDescriptor, Reply, Request},
+    store::Store,
 };
 use crate::measure::ObjectEvent;
 
 /// Describes long-lived object `index` of the process `host`. A holder derives the ID instead of trusting the host.
 pub fn describe_shared_object(driver: &Driver, host: NodeName, index: u32) -> ObjectDescriptor {
-    ObjectDescriptor { id: ObjectId(driver.compose_id(host, index.into())), host: host.identity, is_fresh: false }
+    let [persistent_id, id] =
+        [NodeName { incarnation: 0, ..host }, host].map(|process| ObjectId(driver.compose_id(process, index.into())));
+    let id = if is_persistent(driver, persistent_id) { persistent_id } else { id };
+    ObjectDescriptor { id, host: host.identity, is_fresh: false }
+}
+
+/// Returns whether the object `id` is in the `persistent_object_share`. A long-lived one is named by its first ID.
+pub fn is_persistent(driver: &Driver, id: ObjectId) -> bool {
+    let share = driver.workload().jobs.persistent_object_share;
+    share > 0.0 && SmallRng::seed_from_u64(id.0 ^ driver.plan().seed).random_bool(share)
 }
 
 pub struct HostedObject {
@@ -22,18 +33,24 @@ pub struct HostedObject {
     descriptor: ObjectDescriptor,
     /// Locked until the run is recorded, so that the history has the order of the indexes.
     execution_count: Mutex<u64>,
+    /// Where a persistent object keeps `execution_count`.
+    store: Option<&'static Store>,
     _drain_token: Option<TaskTrackerToken>,
 }
 
 impl HostedObject {
+    /// Creates an object or, with a `store`, an instance of a persistent one.
     pub fn create(
         driver: &'static Driver,
         descriptor: ObjectDescriptor,
+        store: Option<&'static Store>,
         drain_token: Option<TaskTrackerToken>,
     ) -> Self {
-        driver.record(Event::Create { object: descriptor.id });
+        let object = descriptor.id;
+        driver.record(if store.is_some() { Event::Load { object } } else { Event::Create { object } });
         record_object_event(driver, descriptor, ObjectEvent::Created);
-        Self { driver, descriptor, execution_count: Mutex::new(0), _drain_token: drain_token }
+        let execution_count = store.and_then(|store| store.get_execution_count(object)).unwrap_or(0).into();
+        Self { driver, descriptor, execution_count, store, _drain_token: drain_token }
     }
 
     /// Records that `request` runs, and returns its reply with `reply_bytes` of data.
@@ -50,6 +67,9 @@ impl HostedObject {
         let reply_digest = Some(reply.compute_digest());
         self.driver.record(Event::Run { call: request.call(), object, digest, reply_digest });
         *execution_count += 1;
+        if let Some(store) = self.store {
+            store.store_execution_count(object, *execution_count);
+        }
         reply
     }
 

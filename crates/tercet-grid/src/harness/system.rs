@@ -1,6 +1,6 @@
 //! What a system under test implements, and the life of a process on any of them.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use futures_util::FutureExt;
@@ -11,6 +11,7 @@ use super::{
     driver::Driver,
     history::ReferenceHistory,
     known_pairs::meet_known_shards,
+    message::CallOutcome,
     runtime::start_runtime,
     schedule::{CallShape, RESIDENT_CALL_INTERVAL, Transfer},
 };
@@ -61,16 +62,16 @@ pub trait System: Sized + Sync + 'static {
 
 /// A reference to an object of a shard, whose calls are recorded and checked. Dropping it releases the reference.
 ///
-/// Each future returns whether its call succeeded. It records the call's end, so it must be polled to completion.
+/// Each future records its call's end, so it must be polled to completion.
 pub trait ObjectReference: Send + Sync + 'static {
     fn history(&self) -> &ReferenceHistory;
 
     /// Makes a small call.
-    fn query(&self, shape: CallShape) -> impl Future<Output = bool> + Send + 'static + use<Self>;
+    fn query(&self, shape: CallShape) -> impl Future<Output = CallOutcome> + Send + 'static + use<Self>;
 
-    /// Uploads or downloads an artifact for work of `class`, and verifies it.
+    /// Uploads or downloads an artifact for work of `class`, and returns whether it arrived intact.
     fn transfer_artifact(
-        &self,
+        self: &Arc<Self>,
         transfer: Transfer,
         class: Class,
     ) -> impl Future<Output = bool> + Send + 'static + use<Self>;
@@ -81,10 +82,10 @@ pub trait ObjectReference: Send + Sync + 'static {
     }
 
     /// Makes a small call that counts toward the achieved rate, but has no latency limit of its own.
-    fn query_unscored(&self, shape: CallShape) -> impl Future<Output = bool> + Send + 'static + use<Self> {
+    fn query_unscored(&self, shape: CallShape) -> impl Future<Output = CallOutcome> + Send + 'static + use<Self> {
         let driver = self.history().driver;
-        self.query(shape).inspect(move |&is_success| {
-            if is_success {
+        self.query(shape).inspect(move |outcome| {
+            if outcome.is_success() {
                 driver.meter().count_unscored_call();
                 driver.meter().add_payload_bytes(shape.request_bytes as u64 + shape.byte_count);
             }

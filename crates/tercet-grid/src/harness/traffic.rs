@@ -16,6 +16,7 @@ use tokio_util::task::TaskTracker;
 
 use super::{
     driver::Driver,
+    message::CallOutcome,
     schedule::{CallShape, Transfer},
     system::ObjectReference,
 };
@@ -37,23 +38,26 @@ impl OperationGroup {
         Arc::new(Self { driver, class, operations: TaskTracker::new(), has_failed: AtomicBool::new(false) })
     }
 
-    /// Runs `operation`, which returns whether it succeeded. A failure closes the group.
-    pub fn spawn(self: &Arc<Self>, operation: impl Future<Output = bool> + Send + 'static) -> JoinHandle<()> {
+    /// Runs `operation`, whose failure closes the group. An unknown call is no failure, so it causes no reissue.
+    pub fn spawn(
+        self: &Arc<Self>,
+        operation: impl Future<Output: Into<CallOutcome>> + Send + 'static,
+    ) -> JoinHandle<()> {
         self.spawn_all([operation])
     }
 
     /// Like [`Self::spawn`], with one task for all `operations`.
     pub fn spawn_all(
         self: &Arc<Self>,
-        operations: impl IntoIterator<Item: Future<Output = bool> + Send + 'static>,
+        operations: impl IntoIterator<Item: Future<Output: Into<CallOutcome>> + Send + 'static>,
     ) -> JoinHandle<()> {
         let operations = join_all(operations.into_iter().map(|operation| self.clone().record_failure(operation)));
         self.driver.spawn(self.operations.track_future(operations.map(drop)))
     }
 
-    fn record_failure(self: Arc<Self>, operation: impl Future<Output = bool>) -> impl Future<Output = ()> {
-        operation.map(move |is_success| {
-            if !is_success {
+    fn record_failure(self: Arc<Self>, operation: impl Future<Output: Into<CallOutcome>>) -> impl Future<Output = ()> {
+        operation.map(move |outcome| {
+            if outcome.into() == CallOutcome::Failure {
                 self.has_failed.store(true, Ordering::Relaxed);
                 self.close();
             }
@@ -69,7 +73,7 @@ impl OperationGroup {
         self.operations.close();
     }
 
-    /// Waits until the group is closed and has no operation in progress. Returns whether all succeeded.
+    /// Waits until the group is closed and has no operation in progress. Returns whether none failed.
     pub async fn wait(&self) -> bool {
         self.operations.wait().await;
         !self.has_failed()
@@ -97,7 +101,8 @@ impl<R: ObjectReference> ScoredReference<R> {
         let burst = meter.start_burst(self.token, scheduled, call_count);
         self.group.spawn_all((0..call_count).map(|_| {
             let shape = CallShape::draw(calls, rng);
-            self.recorded.query(shape).inspect(move |&is_success| meter.end_call(burst, shape.service_time, is_success))
+            let call = self.recorded.query(shape);
+            call.inspect(move |outcome| meter.end_call(burst, shape.service_time, outcome.is_success()))
         }));
     }
 

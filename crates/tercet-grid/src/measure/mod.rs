@@ -176,6 +176,11 @@ impl Meter {
         self.append_record(&Record::BrokenReference);
     }
 
+    /// Counts an artifact that arrived intact after it had continued at an offset above 0.
+    pub fn record_resumed_artifact(&self) {
+        self.append_record(&Record::ResumedArtifact);
+    }
+
     /// Records a step in the life of a fresh object.
     pub fn record_object(&self, object: u64, host: NodeIndex, event: ObjectEvent) {
         self.append_record(&Record::Object { object, host, event, time: self.now() });

@@ -174,4 +174,5 @@ pub enum Record {
     BlobBytes { stampede: u32, sent_bytes: u64, foreign_rack_bytes: u64 },
     BrokenReference,
     ArtifactDetails { artifact: u32, details: ArtifactDetails },
+    ResumedArtifact,
 }

@@ -5,14 +5,18 @@ use std::sync::OnceLock;
 use anyhow::{Context, Result};
 use tercet::{Config, Node, Statistics};
 
-use crate::{launch::NodeProcess, measure::Gauges};
+use crate::{harness::driver::Driver, measure::Gauges, plan::Role};
 
 static NODE: OnceLock<Node> = OnceLock::new();
 
-pub async fn start_node(process: &NodeProcess) -> Result<()> {
+pub async fn start_node(driver: &'static Driver) -> Result<()> {
+    let process = &driver.process;
     let (plan, address) = (&process.plan, process.address);
     let config = plan.workload.override_config(Config::default())?;
-    let builder = Node::builder().key(plan.get_key(process.index)).listen(address).config(config);
+    let mut builder = Node::builder().key(plan.get_key(process.index)).listen(address).config(config);
+    if driver.role() == Role::Shard {
+        builder = super::shard::configure_persistence(driver, builder)?;
+    }
     let node = super::monitoring::start_node(builder, process).await;
     let node = node.with_context(|| format!("cannot start {} on {address}", process.name))?;
     NODE.set(node).ok().context("this process already has a node")

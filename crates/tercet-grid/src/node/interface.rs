@@ -10,7 +10,9 @@ use tercet_check::{GiftId, NodeName, ObjectId};
 
 use crate::{
     harness::{
+        artifact::Artifact,
         message::{ObjectDescriptor, Reply, Request, TransferOutcome},
+        remainder::Remainder,
         schedule::Job,
     },
     measure::{Class, JobTiming},
@@ -52,13 +54,24 @@ pub trait Object {
     #[concurrent]
     async fn query(&self, request: Request) -> Reply;
 
-    /// Returns the blob of the stampede with the index `blob_stampede`, or else an artifact of `request.byte_count` bytes.
+    /// Returns the blob of the stampede with the index `blob_stampede`, or else `remainder`, or else an artifact of
+    /// `request.byte_count` bytes.
     #[concurrent]
-    async fn get(&self, request: Request, blob_stampede: Option<u32>) -> (Reply, Download);
+    async fn get(
+        &self,
+        request: Request,
+        blob_stampede: Option<u32>,
+        remainder: Option<Remainder>,
+    ) -> (Reply, Download);
 
-    /// Reads an artifact of `request.byte_count` bytes.
+    /// Reads `remainder`, or else an artifact of `request.byte_count` bytes.
     #[concurrent]
-    async fn put(&self, request: Request, artifact: ByteStream) -> (Reply, TransferOutcome);
+    async fn put(&self, request: Request, stream: ByteStream, remainder: Option<Remainder>)
+    -> (Reply, TransferOutcome);
+
+    /// Returns the offset at which an interrupted upload of `artifact` can continue.
+    #[concurrent]
+    async fn get_upload_offset(&self, request: Request, artifact: Artifact) -> (Reply, u64);
 }
 
 /// The content that [`Object::get`] returns.

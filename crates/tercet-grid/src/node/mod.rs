@@ -20,6 +20,7 @@ mod scheduler;
 mod service;
 mod shard;
 mod slow_reading;
+mod transfer;
 mod worker;
 
 use std::time::Duration;
@@ -45,7 +46,7 @@ impl System for Tercet {
     const HISTORY_DIRECTORY: &str = HISTORY_DIRECTORY;
 
     async fn listen(driver: &'static Driver) -> Result<Self> {
-        instance::start_node(&driver.process).await?;
+        instance::start_node(driver).await?;
         blob::start_blobs(driver).await?;
         let service = service::publish_service(driver)?;
         probe::serve_plain_tcp(driver).await?;

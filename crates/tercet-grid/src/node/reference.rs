@@ -1,7 +1,7 @@
 //! A reference whose calls, gifts and release are recorded.
 //!
 //! As in the library, a call is submitted when its method is called. The returned future records its end, so it must be
-//! polled to completion, but it does not keep the reference alive.
+//! polled to completion, but it does not keep the reference alive. Only that of a resumable artifact does.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,17 +10,14 @@ use tercet::{Health, ReferenceError, ReferenceState, Remote, TimingPhase};
 use tercet_check::{GiftId, NodeName};
 
 use super::{
-    blob::find_blob,
     instance::get_node,
-    interface::{Capability, Download, Gift, ObjectRef},
-    slow_reading::throttle_download,
+    interface::{Capability, Gift, ObjectRef},
 };
 use crate::{
     harness::{
-        artifact::{Artifact, Verifier},
         driver::Driver,
-        history::{ReferenceHistory, SentCall},
-        message::{Method, ObjectDescriptor, Request, TransferOutcome},
+        history::ReferenceHistory,
+        message::{CallOutcome, Method, ObjectDescriptor},
         schedule::{CallShape, Transfer},
         system::ObjectReference,
         traffic::{self, OperationGroup},
@@ -73,56 +70,6 @@ impl RecordedReference {
             hops: Vec::new(),
         }
     }
-
-    /// Uploads an artifact. The future returns whether it arrived intact.
-    fn upload(&self, byte_count: u64) -> impl Future<Output = bool> + use<> {
-        let (history, (sent, request, timeout)) = (self.history.clone(), self.start_transfer(Method::Put, byte_count));
-        let artifact = Artifact::from_request(&request);
-        let stream = artifact.create_declared_stream(&history.driver.workload().artifacts);
-        let tracker = stream.track_timings();
-        let call = self.remote.put(request, stream).timeout(timeout);
-        async move {
-            let (result, timings) = call.timed().await;
-            // The call's later phases overlap the stream's.
-            let is_before_stream = |&(phase, _): &_| matches!(phase, TimingPhase::Handshake | TimingPhase::Fence);
-            record_timings(timings.iter().filter(is_before_stream).chain(tracker.timings().iter()));
-            history.record_end(sent, result.as_ref().map(|(reply, _)| reply))
-                && result.is_ok_and(|(_, outcome)| check_transfer(history.driver, sent, outcome))
-        }
-    }
-
-    /// Downloads an artifact, or the blob of the stampede that `class` names. The future returns whether it arrived intact.
-    fn download(&self, byte_count: u64, class: Class) -> impl Future<Output = bool> + use<> {
-        let (history, (sent, request, timeout)) = (self.history.clone(), self.start_transfer(Method::Get, byte_count));
-        let artifact = Artifact::from_request(&request);
-        let blob = if let Class::Stampede(index) = class { find_blob(index).map(|blob| (index, blob)) } else { None };
-        let call = self.remote.get(request, blob.map(|(index, _)| index)).timeout(timeout);
-        async move {
-            let (result, timings) = call.timed().await;
-            record_timings(timings.iter());
-            let is_correct = history.record_end(sent, result.as_ref().map(|(reply, _)| reply));
-            let (true, Ok((_, download))) = (is_correct, result) else { return false };
-            let outcome = match (download, blob) {
-                (Download::Stream(stream), None) => {
-                    let tracker = stream.track_timings();
-                    let stream = throttle_download(history.driver, artifact, stream);
-                    let outcome = Verifier::new(artifact).read_stream(stream).await;
-                    record_timings(timings.iter().chain(tracker.timings().iter()));
-                    outcome
-                }
-                (Download::Blob(reference), Some((_, blob))) => Box::pin(blob.fetch_content(&reference)).await,
-                _ => TransferOutcome::Corrupt,
-            };
-            check_transfer(history.driver, sent, outcome)
-        }
-    }
-
-    fn start_transfer(&self, method: Method, byte_count: u64) -> (SentCall, Request, Duration) {
-        let timeout = Duration::from_secs_f64(self.history.driver.workload().artifacts.stall_deadline_s);
-        let (sent, request) =
-            self.history.record_send(method, CallShape { byte_count, ..CallShape::default() }, timeout);
-        (sent, request, timeout)
-    }
 }
 
 impl ObjectReference for RecordedReference {
@@ -130,7 +77,7 @@ impl ObjectReference for RecordedReference {
         &self.history
     }
 
-    fn query(&self, shape: CallShape) -> impl Future<Output = bool> + use<> {
+    fn query(&self, shape: CallShape) -> impl Future<Output = CallOutcome> + use<> {
         let (history, timeout) = (self.history.clone(), self.history.driver.call_timeout());
         let (sent, request) = history.record_send(Method::Query, shape, timeout);
         let call = self.remote.query(request).timeout(timeout);
@@ -141,12 +88,8 @@ impl ObjectReference for RecordedReference {
         }
     }
 
-    fn transfer_artifact(
-        &self,
-        Transfer { is_upload, byte_count }: Transfer,
-        class: Class,
-    ) -> impl Future<Output = bool> + use<> {
-        if is_upload { self.upload(byte_count).left_future() } else { self.download(byte_count, class).right_future() }
+    fn transfer_artifact(self: &Arc<Self>, transfer: Transfer, class: Class) -> impl Future<Output = bool> + use<> {
+        super::transfer::transfer_artifact(self, transfer, class)
     }
 
     /// Work on a reference that has broken or had a failure of its own, other than the revocation for the reissue, stays
@@ -184,7 +127,7 @@ impl Drop for RecordedReference {
 }
 
 /// Makes the library's `timings` the phases of the current operation, if it has a recorder.
-fn record_timings(timings: impl Iterator<Item = (TimingPhase, Duration)>) {
+pub fn record_timings(timings: impl Iterator<Item = (TimingPhase, Duration)>) {
     let convert_phase = |phase| match phase {
         TimingPhase::Handshake => Phase::Handshake,
         TimingPhase::Fence => Phase::Fence,
@@ -199,15 +142,4 @@ fn record_timings(timings: impl Iterator<Item = (TimingPhase, Duration)>) {
     if let Some(recorder) = PhaseRecorder::get_current() {
         recorder.replace_phases(timings.map(|(phase, duration)| (convert_phase(phase), duration)).collect());
     }
-}
-
-fn check_transfer(driver: &Driver, call: SentCall, outcome: TransferOutcome) -> bool {
-    match &outcome {
-        TransferOutcome::Intact => {}
-        TransferOutcome::Interrupted(cause) => driver.log(format_args!("the artifact of {} failed: {cause}", call.id)),
-        TransferOutcome::Corrupt => {
-            driver.meter().record_wrong_answer(format!("the artifact of {} has a wrong length or digest", call.id));
-        }
-    }
-    outcome == TransferOutcome::Intact
 }

@@ -3,17 +3,18 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::future::try_join_all;
 use tercet_check::{NodeName, ObjectId};
 
 use super::{
     instance::get_node,
     interface::{Gift, ObjectRef, SERVICE_NAME, Service, ServiceRef},
     regift,
-    shard::{SharedObjects, host_object},
+    shard::{SharedObjects, host_fresh_object},
     worker::Worker,
 };
 use crate::{
-    harness::{driver::Driver, message::ObjectDescriptor, schedule::Job},
+    harness::{driver::Driver, schedule::Job},
     measure::{Class, JobTiming},
     plan::Role,
 };
@@ -38,12 +39,13 @@ impl Service for NodeService {
     }
 
     async fn open_objects(&self, indexes: Vec<u32>) -> Vec<ObjectRef> {
-        indexes.into_iter().map(|index| self.objects.open_object(self.driver, index)).collect()
+        let objects = try_join_all(indexes.into_iter().map(|index| self.objects.open_object(self.driver, index)));
+        objects.await.expect("the loader returns every long-lived object")
     }
 
     async fn create_object(&self, id: ObjectId) -> ObjectRef {
         self.driver.wait_for_start().await;
-        host_object(self.driver, ObjectDescriptor { id, host: self.driver.index(), is_fresh: true })
+        host_fresh_object(self.driver, id).expect("a shard with persistent objects has a state directory")
     }
 
     async fn assign(&self, job: Job, gifts: Vec<Gift>) -> Option<JobTiming> {

@@ -1,37 +1,101 @@
 //! The objects that a shard hosts.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::OnceLock};
 
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tercet::ByteStream;
+use tercet::{ByteStream, Node, NodeBuilder, ObjectKey, ReferenceError};
+use tercet_check::{NodeName, ObjectId};
 
 use super::{
     blob::find_blob,
     instance::get_node,
     interface::{Download, Object, ObjectRef},
 };
-use crate::harness::{
-    artifact::{Artifact, Verifier},
-    driver::Driver,
-    message::{ObjectDescriptor, Reply, Request, TransferOutcome},
-    object::{HostedObject, describe_shared_object},
+use crate::{
+    harness::{
+        artifact::{Artifact, Verifier},
+        driver::Driver,
+        message::{ObjectDescriptor, Reply, Request, TransferOutcome},
+        object::{HostedObject, describe_shared_object, is_persistent},
+        remainder::Remainder,
+        store::Store,
+    },
+    layout::STATE_DIRECTORY,
 };
 
-/// The long-lived objects of a shard. Each is created at its first use.
+static STORE: OnceLock<Store> = OnceLock::new();
+
+/// Opens this shard's store, and gives `builder` a state directory and a loader, if the workload needs them.
+pub fn configure_persistence(driver: &'static Driver, builder: NodeBuilder) -> Result<NodeBuilder> {
+    let directory = driver.process.directory.join(STATE_DIRECTORY).join(driver.index().to_string());
+    let has_persistent_objects = driver.workload().jobs.persistent_object_share > 0.0;
+    if has_persistent_objects || driver.workload().artifacts.resumable {
+        let store = Store::open(&directory, driver.process.generation)?;
+        STORE.set(store).ok().context("this process already has a store")?;
+    }
+    Ok(match has_persistent_objects {
+        true => {
+            builder.state_directory(directory.join("node")).object_loader(|node, key| load_object(driver, node, key))
+        }
+        false => builder,
+    })
+}
+
+/// The long-lived objects of a shard. Each is created or loaded at its first use.
 #[derive(Default)]
 pub struct SharedObjects(Mutex<HashMap<u32, ObjectRef>>);
 
 impl SharedObjects {
-    pub fn open_object(&self, driver: &'static Driver, index: u32) -> ObjectRef {
-        let create_object = || host_object(driver, describe_shared_object(driver, driver.name(), index));
-        self.0.lock().entry(index).or_insert_with(create_object).clone()
+    pub async fn open_object(&self, driver: &'static Driver, index: u32) -> Result<ObjectRef, ReferenceError> {
+        let descriptor = describe_shared_object(driver, NodeName { incarnation: 0, ..driver.name() }, index);
+        if is_persistent(driver, descriptor.id) {
+            let object: ObjectRef = get_node().load_persistent(create_key(descriptor)).await?;
+            self.0.lock().insert(index, object.clone());
+            return Ok(object);
+        }
+        let descriptor = describe_shared_object(driver, driver.name(), index);
+        Ok(self.0.lock().entry(index).or_insert_with(|| create_instance(driver, get_node(), descriptor, None)).clone())
     }
 }
 
-/// Creates an object on this node.
-pub fn host_object(driver: &'static Driver, descriptor: ObjectDescriptor) -> ObjectRef {
+/// Creates a fresh object on this node.
+pub fn host_fresh_object(driver: &'static Driver, id: ObjectId) -> Result<ObjectRef, ReferenceError> {
+    let descriptor = ObjectDescriptor { id, host: driver.index(), is_fresh: true };
+    if !is_persistent(driver, id) {
+        return Ok(create_instance(driver, get_node(), descriptor, None));
+    }
+    get_store().store_execution_count(id, 0);
+    get_node().host_persistent(create_key(descriptor), create_instance(driver, get_node(), descriptor, STORE.get()))
+}
+
+/// A long-lived object always exists, and a fresh one if the store has it.
+async fn load_object(driver: &'static Driver, node: Node, key: ObjectKey) -> Result<Option<ObjectRef>> {
+    let descriptor: ObjectDescriptor = postcard::from_bytes(key.as_bytes())?;
+    if descriptor.is_fresh {
+        driver.wait_for_start().await;
+    }
+    let exists = !descriptor.is_fresh || get_store().get_execution_count(descriptor.id).is_some();
+    Ok(exists.then(|| create_instance(driver, &node, descriptor, STORE.get())))
+}
+
+fn create_instance(
+    driver: &'static Driver,
+    node: &Node,
+    descriptor: ObjectDescriptor,
+    store: Option<&'static Store>,
+) -> ObjectRef {
     let drain_token = descriptor.is_fresh.then(|| driver.fresh_objects.token());
-    ObjectRef::new(get_node(), HostedObject::create(driver, descriptor, drain_token))
+    ObjectRef::new(node, HostedObject::create(driver, descriptor, store, drain_token))
+}
+
+fn create_key(descriptor: ObjectDescriptor) -> ObjectKey {
+    let bytes = postcard::to_vec(&descriptor).expect("a descriptor has only integers");
+    ObjectKey::new(bytes).expect("a descriptor has 3 to 16 bytes")
+}
+
+fn get_store() -> &'static Store {
+    STORE.get().expect("`configure_persistence` has opened the store, since the workload uses it")
 }
 
 impl Object for HostedObject {
@@ -39,14 +103,42 @@ impl Object for HostedObject {
         self.answer_query(request).await
     }
 
-    async fn get(&self, request: Request, blob_stampede: Option<u32>) -> (Reply, Download) {
-        let create_stream =
-            || Artifact::from_request(&request).create_declared_stream(&self.driver.workload().artifacts);
+    async fn get(
+        &self,
+        request: Request,
+        blob_stampede: Option<u32>,
+        remainder: Option<Remainder>,
+    ) -> (Reply, Download) {
+        let create_stream = || {
+            let Remainder { artifact, offset } = remainder.unwrap_or_else(|| Remainder::from_request(&request));
+            artifact.create_declared_stream(offset, &self.driver.workload().artifacts)
+        };
         let blob = blob_stampede.and_then(|stampede| find_blob(stampede)?.hosted.clone());
         (self.execute_request(&request, 0), blob.map_or_else(|| Download::Stream(create_stream()), Download::Blob))
     }
 
-    async fn put(&self, request: Request, artifact: ByteStream) -> (Reply, TransferOutcome) {
-        (self.execute_request(&request, 0), Verifier::new(Artifact::from_request(&request)).read_stream(artifact).await)
+    async fn put(
+        &self,
+        request: Request,
+        stream: ByteStream,
+        remainder: Option<Remainder>,
+    ) -> (Reply, TransferOutcome) {
+        let reply = self.execute_request(&request, 0);
+        let outcome = match remainder {
+            None => Verifier::new(Artifact::from_request(&request)).read_stream(stream).await,
+            // The artifact would have a gap.
+            Some(Remainder { artifact, offset }) if offset > get_store().get_upload_offset(artifact) => {
+                TransferOutcome::Corrupt
+            }
+            Some(remainder) => {
+                let store_offset = |offset| get_store().store_upload_offset(remainder.artifact, offset);
+                Box::pin(remainder.read_stream(stream, store_offset)).await
+            }
+        };
+        (reply, outcome)
+    }
+
+    async fn get_upload_offset(&self, request: Request, artifact: Artifact) -> (Reply, u64) {
+        (self.execute_request(&request, 0), get_store().get_upload_offset(artifact))
     }
 }

@@ -172,6 +172,8 @@ impl<'a> Metrics<'a> {
         let failed_job_count = self.summary.get_count(Counter::FailedJobs) as f64;
         self.set_value("failed_jobs", self.plan.workload.reissue.as_ref().map(|_| failed_job_count));
         self.set_value("reissued_jobs", self.summary.get_count(Counter::ReissuedJobs) as f64);
+        let resumed_count = self.summary.get_count(Counter::ResumedArtifacts) as f64;
+        self.set_value("min_resumed_artifacts", self.plan.workload.artifacts.resumable.then_some(resumed_count));
         self.set_value("broken_references", self.summary.get_count(Counter::BrokenReferences) as f64);
         for (name, quantity) in [("affected_all_ready_p99", Quantity::AllReady), ("affected_call_p99", Quantity::Call)]
         {

@@ -159,6 +159,7 @@ impl<'a, 'b> Process<'a, 'b> {
                 self.score_reissue(failed, failure_time, is_ready.then_some(time));
             }
             Record::BrokenReference => self.scorer.summary.add_count(Counter::BrokenReferences, 1),
+            Record::ResumedArtifact => self.scorer.summary.add_count(Counter::ResumedArtifacts, 1),
             Record::BlobBytes { stampede, sent_bytes, foreign_rack_bytes } => {
                 let (summary, index) = (&mut self.scorer.summary, stampede as usize);
                 summary.add_count(Counter::BlobSentBytes(index, self.node), sent_bytes);

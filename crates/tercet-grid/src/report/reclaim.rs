@@ -21,7 +21,7 @@ pub struct ObjectLife {
 impl ObjectLife {
     pub fn merge(&mut self, other: Self) {
         self.release_ms = self.release_ms.max(other.release_ms);
-        self.drop_ms = self.drop_ms.or(other.drop_ms);
+        self.drop_ms = self.drop_ms.max(other.drop_ms);
         self.is_held |= other.is_held;
     }
 }
@@ -60,7 +60,7 @@ impl Holdings {
                 Some(_) => {}
                 None => {
                     life.is_held |= reference_count > 0;
-                    life.drop_ms = life.drop_ms.or(is_hosted.then_some(u64::MAX));
+                    life.drop_ms = life.drop_ms.max(is_hosted.then_some(u64::MAX));
                 }
             }
         }

@@ -96,6 +96,8 @@ pub enum Counter {
     BlobSentBytes(usize, NodeIndex),
     /// The bytes of a stampede's blob that a node received from outside its rack, by stampede index.
     BlobForeignRackBytes(usize, NodeIndex),
+    /// Over the whole run.
+    ResumedArtifacts,
 }
 
 /// Everything that the report needs to know about a set of processes, apart from their histories.

@@ -42,6 +42,10 @@ impl Workload {
         if !std::mem::take(&mut self.recipients).is_empty() {
             eprintln!("warning: on {system}, [[recipients]] tables are left out, so every worker behaves");
         }
+        if self.jobs.persistent_object_share > 0.0 || self.artifacts.resumable {
+            eprintln!("warning: on {system}, no object is persistent and no artifact is resumable");
+            (self.jobs.persistent_object_share, self.artifacts.resumable) = (0.0, false);
+        }
         if !self.probes.is_empty() {
             eprintln!("warning: on {system}, the nodes of [[probe]] tables stay idle");
         }

@@ -26,7 +26,7 @@ pub enum LimitKind {
     Ceiling,
 }
 
-pub(super) const METRICS: [(&str, LimitKind); 44] = [
+pub(super) const METRICS: [(&str, LimitKind); 45] = [
     ("all_ready_p99", LimitKind::Latency),
     ("first_result_p99", LimitKind::Latency),
     ("call_p99", LimitKind::Latency),
@@ -45,6 +45,7 @@ pub(super) const METRICS: [(&str, LimitKind); 44] = [
     ("failed_jobs", LimitKind::Ceiling),
     ("min_order_races", LimitKind::Floor),
     ("min_unknown_calls", LimitKind::Floor),
+    ("min_resumed_artifacts", LimitKind::Floor),
     ("stampede_memory_mib", LimitKind::Ceiling),
     ("link_drop_share", LimitKind::Ceiling),
     ("scheduler_bytes_per_handoff", LimitKind::Ceiling),

@@ -10,9 +10,7 @@ use toml::{Table, Value};
 use super::Workload;
 
 /// The keys of features that do not exist yet. `*` is any index of an array.
-const RESERVED_KEYS: [(&str, &str); 6] = [
-    ("jobs.persistent_object_share", "persistent objects"),
-    ("artifacts.resumable", "resumable artifacts"),
+const RESERVED_KEYS: [(&str, &str); 4] = [
     ("fault.*.mode", "restart modes"),
     ("class", "traffic classes"),
     ("pass.class_all_ready_p99", "traffic classes"),

@@ -163,6 +163,9 @@ pub struct Jobs {
     /// The share of worker and shard pairs that have met before the run, and whose sessions have closed.
     #[serde(default)]
     pub known_pair_share: f64,
+    /// The share of long-lived and fresh objects whose references and execution index outlast their shard's process.
+    #[serde(default)]
+    pub persistent_object_share: f64,
 }
 
 /// Small calls.
@@ -188,6 +191,9 @@ pub struct Artifacts {
     /// The share of streams, a stampede's included, that declare their length.
     #[serde(default)]
     pub known_length_share: f64,
+    /// Whether an interrupted artifact continues at its offset, on the same reference.
+    #[serde(default)]
+    pub resumable: bool,
 }
 
 /// Short random rises of the base rates.

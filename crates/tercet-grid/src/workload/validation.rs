@@ -196,7 +196,8 @@ fn validate_jobs(jobs: &Jobs) -> Result<()> {
     if jobs.hot_set_shift_s != 0.0 {
         check_numbers!(jobs, 0.1, MAX_RATE, [hot_set_shift_s]);
     }
-    check_numbers!(jobs, 0.0, 1.0, [fresh_object_share, unused_ref_share, idle_job_share, known_pair_share]);
+    check_numbers!(jobs, 0.0, 1.0, [fresh_object_share, unused_ref_share, idle_job_share]);
+    check_numbers!(jobs, 0.0, 1.0, [known_pair_share, persistent_object_share]);
     check_distributions!(jobs, 1.0, MAX_COUNT, [refs]);
     check_distributions!(jobs, 0.0, MAX_SECONDS, [duration_s, giver_calls]);
     Ok(())

@@ -132,6 +132,9 @@ impl Scheduler {
                 driver.meter().end_reissue(failed, failure_time, true);
             }
             if attempt.wait_for_completion().await {
+                if let Some((failed, failure_time)) = first_failure {
+                    driver.meter().end_reissue(failed, failure_time, true);
+                }
                 return;
             }
             // A job that outlasts a shard's drain was preempted, which says nothing about its next attempt.
@@ -245,9 +248,9 @@ impl<T: DeserializeOwned> WorkerCall<T> {
 }
 
 impl Attempt {
-    /// Waits until the job has ended or failed. Returns whether it succeeded.
+    /// Waits until the job has ended or failed. Returns whether it ended, which it can after an unknown first call.
     pub async fn wait_for_completion(&mut self) -> bool {
         let completion = OptionFuture::from(self.completion.take().map(WorkerCall::wait_for_result)).await;
-        matches!((&self.outcome, completion), (AssignmentOutcome::Ready(_), Some(Ok(true))))
+        matches!(completion, Some(Ok(true)))
     }
 }
