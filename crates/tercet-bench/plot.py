@@ -11,7 +11,10 @@ from matplotlib.figure import Figure
 # Maps (scenario, system, metric) to one value for each run.
 Results = dict[tuple[str, str, str], list[float]]
 
-COLORS = {"tercet": "#0b62a4", "tarpc": "#8c8c8c", "capnp": "#8c8c8c", "tonic": "#8c8c8c", "floor": "#d0d0d0"}
+PEERS = ["tarpc", "capnp", "tonic", "quinn", "s2n_dc"]
+COLORS = {"tercet": "#0b62a4", **dict.fromkeys(PEERS, "#8c8c8c"), "floor": "#d0d0d0"}
+# The scenario `handoff` and the results of earlier releases lack these.
+OPTIONAL = {"quinn", "s2n_dc"}
 COMPARISONS = [
     ("stampede", "p99_ms", "Stampede: p99, ms"),
     ("handoff", "p99_ms", "Handoff at a 20 ms round trip: p99, ms"),
@@ -37,10 +40,11 @@ def summarize_samples(samples: list[list[float]]) -> tuple[list[float], list[lis
 
 def draw_comparison(results: Results) -> Figure:
     """Draws one bar chart of all systems for each scenario."""
-    figure, grid = plt.subplots(2, 3, figsize=(11, 4.6), layout="constrained")
+    figure, grid = plt.subplots(2, 3, figsize=(11, 5.6), layout="constrained")
     for axes, (scenario, metric, title) in zip(grid.flat, COMPARISONS, strict=True):
-        medians, ranges = summarize_samples([results[scenario, system, metric] for system in COLORS])
-        bars = axes.barh(list(COLORS), medians, xerr=ranges, color=list(COLORS.values()), error_kw={"lw": 0.8})
+        systems = [system for system in COLORS if system not in OPTIONAL or (scenario, system, metric) in results]
+        medians, ranges = summarize_samples([results[scenario, system, metric] for system in systems])
+        bars = axes.barh(systems, medians, xerr=ranges, color=[COLORS[name] for name in systems], error_kw={"lw": 0.8})
         axes.bar_label(bars, fmt=lambda value: f"{float(f'{value:.3g}'):g}", padding=3)
         axes.margins(x=0.18)
         axes.invert_yaxis()

@@ -5,14 +5,17 @@ use std::{any::Any, cell::RefCell, rc::Rc, time::Duration};
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use procfs::process::{FDTarget, Process};
+use rand::{Rng, SeedableRng, distr::weighted::WeightedIndex, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 use tokio::{
     task::{JoinHandle, JoinSet, spawn_local, yield_now},
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
+    files::ScratchFile,
     metric::Latencies,
+    pattern,
     process::StartBarrier,
     systems::{
         Client, NotServed, Operation, Target, Ticket,
@@ -49,8 +52,11 @@ pub enum Schedule {
     FirstContact { window: Duration },
     /// Like `FirstContact`, but each peer had an earlier session with the host, which has closed.
     RepeatedContact { window: Duration },
-    /// Like `FirstContact`, but each peer awaits a small call before its operation, as a worker does.
-    Job { window: Duration },
+    /// Each peer repeats a download until `duration` has passed. The bytes of those that are then unfinished count.
+    Truncated { duration: Duration },
+    /// Each generator makes `transfer_count` downloads of a tenth to all of the operation's bytes, from hosts with Zipf
+    /// weights. It has one peer of each of `host_count` hosts for each concurrent download.
+    Mesh { host_count: usize, transfer_count: usize },
     /// Like `OpenLoop`, but a peer's operations overlap, and those that are not served are left out.
     Overload { interval: Duration, duration: Duration },
     /// Each peer performs one operation, stays idle for `duration` and then makes a small call.
@@ -58,10 +64,11 @@ pub enum Schedule {
 }
 
 /// The part of a load that one process generates.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Generator {
     pub load: Load,
     pub target: Target,
+    pub thread_count: usize,
     pub peer_indexes: Vec<usize>,
     /// A background load is not measured, and its operations need not end.
     pub is_background: bool,
@@ -73,8 +80,6 @@ pub struct Report {
     pub operation_counts: Vec<u64>,
     pub byte_count: u64,
     pub latencies: Latencies,
-    /// Of the small calls of `Schedule::Job`.
-    pub first_result_latencies: Latencies,
     /// TCP connections that were open at the end of an idle period.
     pub idle_connection_count: usize,
 }
@@ -84,7 +89,6 @@ impl Report {
         self.operation_counts.extend(other.operation_counts);
         self.byte_count += other.byte_count;
         self.latencies.merge(&other.latencies);
-        self.first_result_latencies.merge(&other.first_result_latencies);
         self.idle_connection_count += other.idle_connection_count;
         self
     }
@@ -93,6 +97,13 @@ impl Report {
 impl Generator {
     /// Runs the load. Returns the report and the clients, which stay connected until they are dropped.
     pub async fn run(&self, barrier: StartBarrier) -> Result<(Report, Box<dyn Any>)> {
+        let file = ScratchFile::prepare(self.load.operation)?;
+        let result = self.run_on_target(barrier).await?;
+        file.map(ScratchFile::check_content).transpose()?;
+        Ok(result)
+    }
+
+    async fn run_on_target(&self, barrier: StartBarrier) -> Result<(Report, Box<dyn Any>)> {
         let ticket_count = self.peer_indexes.len() + 1;
         let create_dialers =
             |target: &TlsTarget| (0..ticket_count).map(|_| target.create_dialer()).collect::<Result<_>>();
@@ -109,7 +120,10 @@ impl Generator {
                 self.run_with::<QuinnClient>(tickets.collect::<Result<_>>()?, barrier).await
             }
             Target::S2nDc(target) => self.run_with::<DcClient>(target.create_tickets(ticket_count)?, barrier).await,
-            Target::TcpFloor(address) => self.run_with::<TcpClient>(vec![*address; ticket_count], barrier).await,
+            Target::TcpFloor(addresses) => {
+                let tickets = addresses.iter().copied().cycle().skip(self.peer_indexes[0]).take(ticket_count);
+                self.run_with::<TcpClient>(tickets.collect(), barrier).await
+            }
             Target::UdpFloor(address) => {
                 let tickets = try_join_all((0..ticket_count).map(|_| UdpClient::bind(*address))).await?;
                 self.run_with::<UdpClient>(tickets, barrier).await
@@ -128,9 +142,7 @@ impl Generator {
         if let Schedule::RepeatedContact { .. } = self.load.schedule {
             tickets = make_earlier_contacts::<C>(tickets).await?;
         }
-        if let Schedule::FirstContact { window } | Schedule::RepeatedContact { window } | Schedule::Job { window } =
-            self.load.schedule
-        {
+        if let Schedule::FirstContact { window } | Schedule::RepeatedContact { window } = self.load.schedule {
             barrier.wait().await?;
             let clients = self.run_first_contacts::<C>(tickets, window, &recorder).await?;
             return Ok((recorder.report.take(), Box::new(clients)));
@@ -138,7 +150,7 @@ impl Generator {
 
         let clients = stream::iter(tickets).map(connect_client::<C>).buffered(MAX_CONCURRENT_CONNECTS);
         let clients: Vec<Rc<C>> = clients.try_collect().await?;
-        if !self.is_background {
+        if !self.is_background && !matches!(self.load.schedule, Schedule::Truncated { .. } | Schedule::Mesh { .. }) {
             let warm_up_recorder = Recorder::new(self.load.operation, clients.len());
             run_closed_loop(&clients, 1, WARM_UP_DURATION, &warm_up_recorder).await?;
         }
@@ -148,6 +160,14 @@ impl Generator {
                 let poller = busy_poll.then(spawn_busy_poller);
                 run_closed_loop(&clients, concurrency, duration, &recorder).await?;
                 poller.inspect(|poller| poller.abort());
+            }
+            Schedule::Truncated { duration } => {
+                let initial_bytes = pattern::count_checked_bytes();
+                timeout(duration, run_closed_loop(&clients, 1, duration, &recorder)).await.ok().transpose()?;
+                recorder.report.borrow_mut().byte_count = pattern::count_checked_bytes() - initial_bytes;
+            }
+            Schedule::Mesh { host_count, transfer_count } => {
+                self.run_mesh(&clients, host_count, transfer_count, &recorder).await?;
             }
             Schedule::OpenLoop { interval, duration } => {
                 self.run_open_loop(&clients, interval, duration, &recorder).await?;
@@ -161,7 +181,7 @@ impl Generator {
             Schedule::Overload { interval, duration } => {
                 self.run_overload(&clients, interval, duration, &recorder).await?
             }
-            Schedule::FirstContact { .. } | Schedule::RepeatedContact { .. } | Schedule::Job { .. } => {
+            Schedule::FirstContact { .. } | Schedule::RepeatedContact { .. } => {
                 unreachable!("handled before connecting")
             }
         }
@@ -174,16 +194,12 @@ impl Generator {
         window: Duration,
         recorder: &Recorder,
     ) -> Result<Vec<C>> {
-        let (mut tasks, is_job) = (JoinSet::new(), matches!(self.load.schedule, Schedule::Job { .. }));
+        let mut tasks = JoinSet::new();
         for (index, (ticket, start_time)) in tickets.into_iter().zip(self.spread_over(window)).enumerate() {
             let recorder = recorder.clone();
             tasks.spawn_local(async move {
                 sleep_until(start_time).await;
                 let client = C::connect(ticket).await?;
-                if is_job {
-                    client.execute(Operation::SMALL_CALL, 0).await?;
-                    recorder.report.borrow_mut().first_result_latencies.record(start_time.elapsed());
-                }
                 recorder.execute(&client, index, start_time).await?;
                 Ok(client)
             });
@@ -211,6 +227,31 @@ impl Generator {
             });
         }
         join_tasks(tasks).await
+    }
+
+    async fn run_mesh<C: Client>(
+        &self,
+        clients: &[Rc<C>],
+        host_count: usize,
+        transfer_count: usize,
+        recorder: &Recorder,
+    ) -> Result<Vec<()>> {
+        let first_host = self.peer_indexes[0];
+        let mut rng = SmallRng::seed_from_u64(first_host as u64);
+        let weights =
+            WeightedIndex::new((0..host_count).map(|index| 1.0 / ((first_host + index) % host_count + 1) as f64))?;
+        let draw_transfer = |_| {
+            let byte_count = (self.load.operation.count_bytes() as f64 / 10_f64.powf(rng.random())) as u64;
+            (rng.sample(&weights), Recorder { operation: Operation::Download { byte_count }, ..recorder.clone() })
+        };
+        let transfers = RefCell::new(Vec::from_iter((0..transfer_count).map(draw_transfer)));
+        let run_transfers = async |clients: &[Rc<C>]| {
+            while let Some((index, recorder)) = { transfers.borrow_mut().pop() } {
+                recorder.execute(&*clients[index], index, Instant::now()).await?;
+            }
+            Ok(())
+        };
+        try_join_all(clients.chunks(host_count).map(|clients| run_transfers(clients))).await
     }
 
     async fn run_overload<C: Client>(
@@ -312,7 +353,7 @@ async fn run_closed_loop<C: Client>(
 }
 
 /// Returns the results of all `tasks`, or the first error.
-async fn join_tasks<T: 'static>(mut tasks: JoinSet<Result<T>>) -> Result<Vec<T>> {
+pub async fn join_tasks<T: 'static>(mut tasks: JoinSet<Result<T>>) -> Result<Vec<T>> {
     stream::poll_fn(|context| tasks.poll_join_next(context)).map(|result| result?).try_collect().await
 }
 

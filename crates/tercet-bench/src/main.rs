@@ -1,5 +1,7 @@
 //! Benchmarks of Tercet beside tonic, tarpc, capnp-rpc, quinn, s2n-quic-dc and raw sockets. `docs/performance.md` describes the method.
 
+mod assignments;
+mod files;
 mod handoff;
 mod load;
 mod metric;

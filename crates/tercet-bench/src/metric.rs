@@ -19,10 +19,11 @@ pub enum Metric {
     P50Ms,
     P99Ms,
     MaxMs,
-    /// Until the result of the small call that precedes a transfer.
-    FirstResultP99Ms,
-    /// The share of all packets that the bottleneck dropped.
-    LinkDropShare,
+    WallTimeS,
+    /// Payload over the rate of the hosts' links. TCP's headers leave at most 0.956.
+    LinkUse,
+    DatagramsPerOp,
+    DroppedDatagrams,
     ResidentOpsPerS,
     ResidentP99Ms,
     /// Host CPU time over wall time. It equals the host's core count when the host is saturated.
@@ -48,8 +49,10 @@ impl Metric {
             Self::P50Ms => report.latencies.get_quantile_ms(0.5),
             Self::P99Ms => report.latencies.get_quantile_ms(0.99),
             Self::MaxMs => report.latencies.get_quantile_ms(1.0),
-            Self::FirstResultP99Ms => report.first_result_latencies.get_quantile_ms(0.99),
-            Self::LinkDropShare => measurement.link_drop_share,
+            Self::WallTimeS => wall_seconds,
+            Self::LinkUse => gigabytes * 8e3 / wall_seconds / measurement.link_mbit_per_s as f64,
+            Self::DatagramsPerOp => measurement.datagram_count as f64 / operation_count,
+            Self::DroppedDatagrams => measurement.dropped_datagram_count as f64,
             Self::ResidentOpsPerS => {
                 measurement.resident_report.operation_counts.iter().sum::<u64>() as f64 / wall_seconds
             }

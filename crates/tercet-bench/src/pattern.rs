@@ -1,6 +1,12 @@
 //! Incompressible test data that a sender produces without copying and a receiver checks byte for byte.
 
-use std::{sync::LazyLock, time::Duration};
+use std::{
+    sync::{
+        LazyLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -12,6 +18,7 @@ pub const CHUNK_BYTES: usize = 256 * 1024;
 const SHIFT_COUNT: u64 = 4093;
 const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 
+static CHECKED_BYTES: AtomicU64 = AtomicU64::new(0);
 static SMALL_DATA: LazyLock<&[u8]> = LazyLock::new(|| generate_data(CHUNK_BYTES));
 static LARGE_DATA: LazyLock<&[u8]> = LazyLock::new(|| generate_data(MAX_PAYLOAD_BYTES));
 
@@ -67,6 +74,7 @@ pub async fn check_slow_stream<E: Into<anyhow::Error>>(chunks: impl Stream<Item 
 /// Checks that `data` is the stream's content at `offset`, and returns the offset after it.
 pub fn check_chunk(mut offset: u64, mut data: &[u8]) -> Result<u64> {
     let end = offset + data.len() as u64;
+    CHECKED_BYTES.fetch_add(data.len() as u64, Ordering::Relaxed);
     while offset < end {
         let expected = get_chunk(offset, end);
         ensure!(data.starts_with(&expected), "the {} bytes at stream offset {offset} are corrupt", expected.len());
@@ -74,6 +82,11 @@ pub fn check_chunk(mut offset: u64, mut data: &[u8]) -> Result<u64> {
         offset += expected.len() as u64;
     }
     Ok(end)
+}
+
+/// Returns the stream bytes that this process has received, those of unfinished streams included.
+pub fn count_checked_bytes() -> u64 {
+    CHECKED_BYTES.load(Ordering::Relaxed)
 }
 
 /// Checks the content of `chunks` and returns its length.

@@ -3,7 +3,6 @@
 use std::{
     io::{BufRead, BufReader, Write},
     process::{self, ChildStdin, ChildStdout, Command, ExitCode, Stdio},
-    sync::Arc,
     thread,
     time::Duration,
 };
@@ -21,26 +20,29 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{runtime, sync::oneshot, task::LocalSet};
 
 use crate::{
+    assignments,
     load::{self, Generator},
-    path::{PacketCounts, Path},
+    path::{Link, Path},
     systems::{self, Host, Network},
-    trial::{Measurement, Task},
+    trial::Task,
 };
 
 /// A run that takes longer than this has hung; SIGALRM then ends it.
 const RUN_TIMEOUT_SECONDS: u32 = 240;
-/// The cores that the threads of a path with a bottleneck have to themselves.
-const PATH_CORE_COUNT: usize = 2;
 
 /// The job of a child process.
 #[derive(Serialize, Deserialize)]
 pub enum Role {
     /// Runs `task`, on `path` or else on loopback, and sends its measurement.
-    Coordinator { task: Task, path: Option<Path> },
+    Coordinator {
+        task: Task,
+        path: Option<Path>,
+    },
     /// Sends its `Target`, then serves.
     Host(Box<Host>),
     /// Prepares its load, synchronizes with the coordinator, runs the load and sends a `Report`.
     Generator(Box<Generator>),
+    Assignments(Box<assignments::Role>),
 }
 
 /// A running child process. It is killed when dropped, and exits when its parent does.
@@ -52,12 +54,16 @@ pub struct Child {
 
 impl Child {
     pub fn spawn(role: Role, cores: &[usize]) -> Result<Self> {
+        Self::spawn_behind_link(role, cores, None)
+    }
+
+    pub fn spawn_behind_link(role: Role, cores: &[usize], link: Option<Link>) -> Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
         let mut process = command.arg("--child").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let input = process.stdin.take().expect("stdin is piped");
         let output = BufReader::new(process.stdout.take().expect("stdout is piped"));
         let mut child = Self { process, input, output };
-        child.send(&(role, cores))?;
+        child.send(&(role, cores, link))?;
         Ok(child)
     }
 
@@ -104,6 +110,16 @@ pub fn list_cores() -> Result<Vec<usize>> {
     Ok((0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).collect())
 }
 
+/// Returns the cores that remain, and `count` others. The latter are at most half of `cores`, unless that is one core.
+pub fn reserve_cores(cores: &[usize], count: usize) -> (&[usize], &[usize]) {
+    let available_count = cores.len().div_ceil(2);
+    if count > available_count {
+        eprintln!("warning: a role gets {available_count} cores instead of {count}");
+    }
+    let (remaining, reserved) = cores.split_at(cores.len() - count.min(available_count));
+    (if remaining.is_empty() { cores } else { remaining }, reserved)
+}
+
 /// Runs `future` on a new runtime, which is single-threaded if `thread_count` is 1.
 pub fn block_on<T>(thread_count: usize, future: impl Future<Output = Result<T>>) -> Result<T> {
     let mut builder =
@@ -114,23 +130,18 @@ pub fn block_on<T>(thread_count: usize, future: impl Future<Output = Result<T>>)
 /// The entry point of a child process.
 pub fn run_child() -> Result<ExitCode> {
     let line = std::io::stdin().lines().next().context("standard input has no role")??;
-    let (role, cores): (Role, Vec<usize>) = serde_json::from_str(&line)?;
+    let (role, cores, link): (Role, Vec<usize>, Option<Link>) = serde_json::from_str(&line)?;
     pin_to_cores(&cores)?;
     // A paused process cannot watch its parent.
     nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
+    link.map(Link::enter_namespace).transpose()?;
     match role {
         Role::Coordinator { task, path } => {
             nix::unistd::alarm::set(RUN_TIMEOUT_SECONDS);
             set_descriptor_limit(None)?;
-            let mut task_cores = &cores[..];
-            if path.is_some_and(|path| path.bottleneck.is_some()) && cores.len() >= 3 * PATH_CORE_COUNT {
-                pin_to_cores(task_cores.split_off(..PATH_CORE_COUNT).expect("there are more cores"))?;
-            }
-            let counts = Arc::<PacketCounts>::default();
-            let network = path.map_or(Ok(Network::LOOPBACK), |path| path.create_network(counts.clone()))?;
+            let network = path.map_or(Ok(Network::LOOPBACK), Path::create_network)?;
             watch_parent();
-            let measurement = task.measure(network, task_cores)?;
-            send_to_parent(&Measurement { link_drop_share: counts.get_drop_share(), ..measurement })?;
+            send_to_parent(&task.measure(network, &cores)?)?;
             Ok(ExitCode::SUCCESS)
         }
         Role::Host(host) => block_on(cores.len(), async {
@@ -140,7 +151,11 @@ pub fn run_child() -> Result<ExitCode> {
             host.busy_poll.then(load::spawn_busy_poller);
             std::future::pending().await
         }),
-        Role::Generator(generator) => block_on(1, async {
+        Role::Assignments(role) => block_on(role.count_threads(cores.len()), async {
+            let _nodes = role.run(watch_parent()).await?;
+            std::future::pending().await
+        }),
+        Role::Generator(generator) => block_on(generator.thread_count, async {
             // The clients stay connected until the coordinator has read the host's memory use.
             let (report, _clients) = generator.run(watch_parent()).await?;
             send_to_parent(&report)?;
@@ -162,7 +177,7 @@ fn watch_parent() -> StartBarrier {
     StartBarrier(receiver)
 }
 
-fn pin_to_cores(cores: &[usize]) -> Result<()> {
+pub fn pin_to_cores(cores: &[usize]) -> Result<()> {
     let mut set = CpuSet::new();
     cores.iter().try_for_each(|&core| set.set(core))?;
     Ok(sched_setaffinity(Pid::this(), &set)?)
@@ -174,7 +189,7 @@ fn set_descriptor_limit(limit: Option<u64>) -> Result<()> {
     Ok(setrlimit(Resource::RLIMIT_NOFILE, limit.unwrap_or(hard_limit), hard_limit)?)
 }
 
-fn send_to_parent(message: &impl Serialize) -> Result<()> {
+pub fn send_to_parent(message: &impl Serialize) -> Result<()> {
     write_message(&mut std::io::stdout(), message)
 }
 

@@ -20,7 +20,8 @@ pub struct TcpClient(Mutex<Connection<OwnedReadHalf, OwnedWriteHalf>>);
 
 pub async fn serve_connection(stream: TcpStream) -> Result<()> {
     let (source, sink) = stream.into_split();
-    Connection::with_cipher(source, sink)?.serve_requests().await
+    // Unlike a local task, this one can run on any thread of a host with several cores.
+    tokio::spawn(Connection::with_cipher(source, sink)?.serve_requests()).await?
 }
 
 impl Sink for OwnedWriteHalf {}

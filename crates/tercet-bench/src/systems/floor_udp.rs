@@ -27,7 +27,7 @@ use super::{Client, Network, Operation, System, cipher::Cipher};
 use crate::pattern;
 
 const BATCH_SIZE: usize = 32;
-const DATAGRAM_BYTES: usize = 256;
+const DATAGRAM_BYTES: usize = 1024;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TRANSMISSIONS: usize = 10;

@@ -18,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Error, Result, anyhow};
+use anyhow::{Context, Error, Result, anyhow, bail};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use serde::{Deserialize, Serialize};
@@ -55,25 +55,50 @@ pub enum System {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Operation {
     /// A call whose reply equals its request.
-    Echo { byte_count: usize },
+    Echo {
+        byte_count: usize,
+    },
     /// `count` small calls in one record.
-    EchoBatch { count: usize },
+    EchoBatch {
+        count: usize,
+    },
     /// An echo of a binary tree of structs.
-    EchoTree { struct_count: u64 },
+    EchoTree {
+        struct_count: u64,
+    },
     /// A stream to the host.
-    Upload { byte_count: u64 },
+    Upload {
+        byte_count: u64,
+    },
     /// A stream from the host.
-    Download { byte_count: u64 },
+    Download {
+        byte_count: u64,
+    },
+    /// Tercet only: like `Upload` and `Download`, from one buffer of at most `CHUNK_BYTES`, so the length is known.
+    UploadBuffer {
+        byte_count: u64,
+    },
+    DownloadBuffer {
+        byte_count: u64,
+    },
+    /// A stream to the host from a file that was just written, and is declared immutable.
+    UploadFile {
+        byte_count: u64,
+    },
+    /// A stream from the host into a file, which is durable at the end.
+    SaveDownload {
+        byte_count: u64,
+    },
     /// An endless stream of 100 bytes a second to the host.
     SlowUpload,
     /// An endless stream from the host, which is read at 10,000 bytes a second.
     SlowDownload,
     /// A call that takes `COMPUTE_TIME` of the host's CPU, and fails with `NotServed` after `COMPUTE_TIMEOUT`.
     Compute,
-    /// Creates `count` objects on the host and gives them in one message to a third node, which calls each.
-    GiveReferences { count: usize },
     /// Creates `count` objects on the host and keeps the references.
-    HoldReferences { count: usize },
+    HoldReferences {
+        count: usize,
+    },
 }
 
 impl Operation {
@@ -81,14 +106,19 @@ impl Operation {
 
     pub fn count_items(self) -> u64 {
         match self {
-            Self::EchoBatch { count } | Self::GiveReferences { count } | Self::HoldReferences { count } => count as u64,
+            Self::EchoBatch { count } | Self::HoldReferences { count } => count as u64,
             _ => 1,
         }
     }
 
     pub fn count_bytes(self) -> u64 {
         match self {
-            Self::Upload { byte_count } | Self::Download { byte_count } => byte_count,
+            Self::Upload { byte_count }
+            | Self::Download { byte_count }
+            | Self::UploadBuffer { byte_count }
+            | Self::DownloadBuffer { byte_count }
+            | Self::UploadFile { byte_count }
+            | Self::SaveDownload { byte_count } => byte_count,
             _ => 0,
         }
     }
@@ -178,7 +208,21 @@ pub enum Target {
     Quinn(tls::TlsTarget),
     S2nDc(s2n_dc::DcTarget),
     UdpFloor(SocketAddr),
-    TcpFloor(SocketAddr),
+    /// One address for each host.
+    TcpFloor(Vec<SocketAddr>),
+}
+
+impl Target {
+    /// Joins the targets of several hosts. A generator's consecutive peers then go to consecutive hosts.
+    pub fn merge(targets: Vec<Self>) -> Result<Self> {
+        let mut targets = targets.into_iter();
+        let first = targets.next().context("there is no host")?;
+        targets.try_fold(first, |merged, next| match (merged, next) {
+            (Self::Tercet(merged), Self::Tercet(next)) => Ok(Self::Tercet(merged.merge(next))),
+            (Self::TcpFloor(merged), Self::TcpFloor(next)) => Ok(Self::TcpFloor([merged, next].concat())),
+            _ => bail!("only Tercet and the TCP floor support several hosts"),
+        })
+    }
 }
 
 /// One peer of a host, with its own socket.
@@ -226,7 +270,7 @@ pub async fn start_host(host: &Host) -> Result<Target> {
         System::Quinn => Target::Quinn(quinn::start_host(host.network)?),
         System::S2nDc => Target::S2nDc(s2n_dc::start_host(host.network).await?),
         System::UdpFloor => Target::UdpFloor(floor_udp::start_host(host.network)?),
-        System::TcpFloor => Target::TcpFloor(serve_tcp(host.network, floor_tcp::serve_connection)?),
+        System::TcpFloor => Target::TcpFloor(vec![serve_tcp(host.network, floor_tcp::serve_connection)?]),
     })
 }
 

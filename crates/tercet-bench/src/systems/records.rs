@@ -1,6 +1,10 @@
 //! Calls and transfers as length-prefixed records on one ordered byte stream, for the systems without an RPC layer.
 
-use std::ops::Range;
+use std::{
+    fs::File,
+    io::{Read, Write},
+    ops::Range,
+};
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
@@ -15,7 +19,7 @@ use super::{
     Operation, SMALL_CALL_BYTES, System,
     cipher::{Cipher, OVERHEAD_BYTES},
 };
-use crate::pattern;
+use crate::{files, pattern};
 
 /// The header is a record kind in 8 bits and a record length in 24 bits.
 const HEADER_BYTES: usize = 4;
@@ -103,7 +107,19 @@ impl<R: AsyncRead + Unpin, W: Sink> Connection<R, W> {
                 writer.queue_record(KIND_UPLOAD, &byte_count.to_le_bytes())?;
                 writer.write_stream(byte_count).await
             }
-            Operation::Download { byte_count } => writer.queue_record(KIND_DOWNLOAD, &byte_count.to_le_bytes()),
+            Operation::UploadFile { byte_count } => {
+                writer.queue_record(KIND_UPLOAD, &byte_count.to_le_bytes())?;
+                writer.flush().await?;
+                let (mut file, mut buffer) = (File::open(files::get_path())?, vec![0; pattern::CHUNK_BYTES]);
+                while let length @ 1.. = file.read(&mut buffer)? {
+                    writer.queue_record(KIND_DATA, &buffer[..length])?;
+                    writer.flush().await?;
+                }
+                Ok(())
+            }
+            Operation::Download { byte_count } | Operation::SaveDownload { byte_count } => {
+                writer.queue_record(KIND_DOWNLOAD, &byte_count.to_le_bytes())
+            }
             Operation::SlowUpload => {
                 writer.queue_record(KIND_UPLOAD, &u64::MAX.to_le_bytes())?;
                 writer.flush().await?;
@@ -121,7 +137,16 @@ impl<R: AsyncRead + Unpin, W: Sink> Connection<R, W> {
     async fn check_reply(&mut self, system: System, operation: Operation, call_id: u64) -> Result<()> {
         let reader = &mut self.reader;
         match operation {
-            Operation::Upload { byte_count } => {
+            Operation::SaveDownload { byte_count } => {
+                let (mut file, mut offset) = (File::create(files::get_path())?, 0);
+                while offset < byte_count {
+                    let (_, chunk) = reader.read_record().await?;
+                    file.write_all(chunk)?;
+                    offset += chunk.len() as u64;
+                }
+                Ok(file.sync_all()?)
+            }
+            Operation::Upload { byte_count } | Operation::UploadFile { byte_count } => {
                 pattern::check_length(decode_length(reader.read_record().await?.1)?, byte_count)
             }
             Operation::Download { byte_count } => {

@@ -7,12 +7,12 @@ use bytes::Bytes;
 use futures::{StreamExt, future::try_join_all};
 use serde::{Deserialize, Serialize};
 use tercet::{
-    ByteStream, CallError, Certificate, Config, Context, Node, NodeBuilder, RejectReason, Remote, UnknownReason, Uri,
+    ByteStream, CallError, Certificate, Config, Context, FileOptions, Node, NodeBuilder, RejectReason, Remote,
+    UnknownReason, Uri,
 };
-use tokio::sync::OnceCell;
 
 use super::{COMPUTE_TIMEOUT, Client, Host, Layout, Network, NotServed, Operation, SMALL_CALL_BYTES, System};
-use crate::{handoff::read_clock_ns, pattern};
+use crate::{files, handoff::read_clock_ns, pattern};
 
 const MAX_REFERENCES_PER_REPLY: usize = 1000;
 
@@ -22,8 +22,10 @@ pub trait Bench {
     async fn echo_tree(&self, tree: Tree) -> Tree;
     async fn compute(&self);
     /// Checks `data` and returns its length.
+    #[concurrent]
     async fn upload(&self, data: ByteStream) -> Result<u64, String>;
     async fn download(&self, byte_count: u64) -> ByteStream;
+    async fn download_buffer(&self, byte_count: u64) -> ByteStream;
     async fn create_object(&self, context: Context) -> BenchRef;
     async fn create_objects(&self, context: Context, count: usize) -> Vec<BenchRef>;
     /// Calls each of `targets`, and returns the time of the last result.
@@ -53,11 +55,9 @@ pub struct Ticket {
 }
 
 pub struct TercetClient {
-    node: Node,
+    _node: Node,
     reference: BenchRef,
     _giver: (Node, BenchRef),
-    /// The third node of `Operation::GiveReferences`.
-    recipient: OnceCell<BenchRef>,
     held_references: RefCell<Vec<BenchRef>>,
 }
 
@@ -130,6 +130,10 @@ impl Bench for Service {
         generate_stream(byte_count)
     }
 
+    async fn download_buffer(&self, byte_count: u64) -> ByteStream {
+        pattern::get_chunk(0, byte_count).into()
+    }
+
     async fn create_object(&self, context: Context) -> BenchRef {
         BenchRef::new(context.node(), Service)
     }
@@ -147,6 +151,12 @@ impl Bench for Service {
 }
 
 impl TercetTarget {
+    /// Joins the nodes of two hosts. Each generator then has one client node.
+    pub fn merge(mut self, other: Self) -> Self {
+        self.uris.extend(other.uris);
+        Self { layout: Layout::Shards(self.uris.len()), ..self }
+    }
+
     /// Issues `count` certificates to new nodes, for the host's nodes in turn from `first_index`.
     pub async fn issue_tickets(&self, first_index: usize, count: usize) -> Result<Vec<Ticket>> {
         let config = Config { lease_duration: self.lease_duration, ..Config::default() };
@@ -187,7 +197,7 @@ impl Client for TercetClient {
 
     async fn connect(Ticket { node, certificate, giver }: Ticket) -> Result<Self> {
         let reference = node.redeem(certificate);
-        Ok(Self { node, reference, _giver: giver, recipient: OnceCell::new(), held_references: RefCell::default() })
+        Ok(Self { _node: node, reference, _giver: giver, held_references: RefCell::default() })
     }
 
     async fn execute(&self, operation: Operation, call_id: u64) -> Result<()> {
@@ -197,13 +207,24 @@ impl Client for TercetClient {
                 let tree = generate_tree(call_id, struct_count);
                 ensure!(self.reference.echo_tree(tree.clone()).await? == tree, "call {call_id} returned another tree");
             }
-            Operation::Upload { byte_count } => {
-                let reply = self.reference.upload(generate_stream(byte_count)).await?;
-                pattern::check_length(reply.map_err(Error::msg)?, byte_count)?;
+            Operation::Upload { byte_count } => self.upload(generate_stream(byte_count), byte_count).await?,
+            Operation::UploadBuffer { byte_count } => {
+                self.upload(pattern::get_chunk(0, byte_count).into(), byte_count).await?
+            }
+            Operation::UploadFile { byte_count } => {
+                let stream = Box::pin(FileOptions::new().immutable(true).open(files::get_path())).await?;
+                self.upload(stream, byte_count).await?;
             }
             Operation::Download { byte_count } => {
                 let stream = self.reference.download(byte_count).await?;
                 pattern::check_length(pattern::check_stream(stream).await?, byte_count)?;
+            }
+            Operation::DownloadBuffer { byte_count } => {
+                let stream = self.reference.download_buffer(byte_count).await?;
+                pattern::check_length(pattern::check_stream(stream).await?, byte_count)?;
+            }
+            Operation::SaveDownload { byte_count } => {
+                Box::pin(self.reference.download(byte_count).await?.save(files::get_path())).await?;
             }
             Operation::SlowUpload => {
                 let stream = ByteStream::from_stream(pattern::generate_slow_stream().map(Ok));
@@ -221,11 +242,6 @@ impl Client for TercetClient {
                 ) => return Err(NotServed.into()),
                 result => result?,
             },
-            Operation::GiveReferences { count } => {
-                let recipient =
-                    self.recipient.get_or_try_init(|| connect_to_new_service(&self.node, Network::LOOPBACK));
-                Box::pin(recipient).await?.assign(self.create_objects(count).await?).await?.map_err(Error::msg)?;
-            }
             Operation::HoldReferences { count } => {
                 for held_count in (0..count).step_by(MAX_REFERENCES_PER_REPLY) {
                     let references = self.create_objects(MAX_REFERENCES_PER_REPLY.min(count - held_count)).await?;
@@ -240,6 +256,10 @@ impl Client for TercetClient {
 }
 
 impl TercetClient {
+    async fn upload(&self, stream: ByteStream, byte_count: u64) -> Result<()> {
+        pattern::check_length(self.reference.upload(stream).await?.map_err(Error::msg)?, byte_count)
+    }
+
     async fn create_objects(&self, count: usize) -> Result<Vec<BenchRef>> {
         let references = self.reference.create_objects(count).await?;
         ensure!(references.len() == count, "the host returned {} references, expected {count}", references.len());

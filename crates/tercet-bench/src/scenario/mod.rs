@@ -1,12 +1,15 @@
 //! The scenarios, each a list of cases that are run in turn.
 
+mod scheduling;
+mod transfers;
+
 use std::time::Duration;
 
 use crate::{
     handoff::{Handoff, TokenRoute},
     load::{Load, Schedule},
     metric::Metric::{self, *},
-    path::{Bottleneck, Path},
+    path::Path,
     systems::{COMPUTE_TIME, Layout, Operation, System},
     trial::{Background, Task, Trial},
 };
@@ -16,8 +19,6 @@ pub const MAIN_VARIANT: &str = "main";
 const MIB: u64 = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
 const DELAYED_ROUND_TRIP: Duration = Duration::from_millis(20);
-const HOST_LINK: Bottleneck = Bottleneck { mbit_per_s: 500, max_wait: Duration::from_millis(20) };
-const HOST_LINK_ROUND_TRIP: Duration = Duration::from_micros(2600);
 const STAMPEDE_PEER_COUNT: usize = 5000;
 const PIPELINE_DEPTH: usize = 64;
 /// The default of `net.core.rmem_max` on most Linux distributions.
@@ -35,8 +36,6 @@ const BULK_METRICS: &[Metric] = &[GbPerCpuS, BusyCores];
 pub enum Scenario {
     /// 5,000 new peers make their first call within one second
     Stampede,
-    /// New peers make a call and then a transfer, all within one second, through a link of 500 Mbit/s
-    LinkStampede,
     /// 12,000 peers whose sessions have closed return within one second
     Resumed,
     /// 1,000 peers with one call in flight each
@@ -49,13 +48,27 @@ pub enum Scenario {
     Bulk,
     /// From an assignment to the first result, on a path with a 20 ms round trip
     Handoff,
+    /// Long downloads through a host's full link, and new peers beside them
+    Link,
+    /// Streams of 16 and 100 KB
+    Medium,
+    /// 32 workers download from 4 hosts, each behind a link
+    Mesh,
+    /// Gigabytes between two nodes: in four streams, from a file and into one
+    Stream,
+    /// 50,000 peers make their first call within one second
+    LargeStampede,
+    /// Tercet only: one scheduler's assignments to 2,000 to 60,000 workers
+    Scheduler,
+    /// One assignment with 32 to 4,000 references
+    Wide,
     /// Transfers beside slow, paused and many other peers
     Isolation,
     /// Calls at up to ten times the host's capacity
     Overload,
     /// Tercet only: five dependent calls, on a path with a 20 ms round trip
     Chain,
-    /// Tercet only: payload sizes, reference counts, stream lengths, peer counts and round trips
+    /// Tercet only: payload sizes, stream lengths, peer counts and round trips
     Breadth,
     /// Tercet only: one host on 1 to 8 cores
     Cores,
@@ -83,21 +96,18 @@ impl Scenario {
     pub fn get_run_count(self, is_quick: bool) -> u32 {
         match self {
             _ if !is_quick => 5,
-            Self::Breadth
-            | Self::Cores
-            | Self::Memory
-            | Self::Pressure
-            | Self::LinkStampede
-            | Self::Resumed
-            | Self::Isolation
-            | Self::Overload => 1,
             Self::Stampede | Self::Handoff => 2,
-            _ => 3,
+            Self::FanIn | Self::Pipelined | Self::Latency | Self::Bulk | Self::Chain => 3,
+            _ => 1,
         }
     }
 
     pub fn list_cases(self, is_quick: bool, core_count: usize) -> Vec<Case> {
-        let mut plan = Plan { cases: Vec::new(), duration: if is_quick { SECOND / 2 } else { SECOND * 2 } };
+        let mut plan = Plan {
+            cases: Vec::new(),
+            duration: if is_quick { SECOND / 2 } else { SECOND * 2 },
+            divisor: if is_quick { 10 } else { 1 },
+        };
         match self {
             Self::Stampede => {
                 let load = create_stampede(STAMPEDE_PEER_COUNT, SECOND);
@@ -116,7 +126,13 @@ impl Scenario {
                     plan.add_trial(MAIN_VARIANT, Trial::new(system, load), &[P50Ms, P99Ms, CpuUsPerOp]);
                 }
             }
-            Self::LinkStampede => plan.add_link_stampedes(if is_quick { 5 } else { 1 }),
+            Self::Link => plan.add_links(),
+            Self::Medium => plan.add_medium_streams(),
+            Self::Mesh => plan.add_mesh(),
+            Self::Stream => plan.add_long_streams(),
+            Self::LargeStampede => plan.add_large_stampedes(),
+            Self::Scheduler => plan.add_scheduler_loads(),
+            Self::Wide => plan.add_wide_jobs(),
             Self::Isolation => plan.add_isolation(),
             Self::Overload => plan.add_overload(),
             Self::FanIn => {
@@ -150,6 +166,8 @@ struct Plan {
     cases: Vec<Case>,
     /// The measured time of a closed-loop run. Other runs are scaled in proportion.
     duration: Duration,
+    /// Divides the largest peer counts and byte counts.
+    divisor: usize,
 }
 
 impl Plan {
@@ -180,25 +198,6 @@ impl Plan {
             [(MAIN_VARIANT, Operation::Upload { byte_count }), ("download", Operation::Download { byte_count })]
         {
             self.add_comparison(variant, System::TcpFloor, self.create_saturating_load(4, 1, operation), BULK_METRICS);
-        }
-    }
-
-    /// Divides the peer counts by `divisor`. Residents call the host for as long as the link needs for the transfers.
-    fn add_link_stampedes(&mut self, divisor: usize) {
-        const METRICS: &[Metric] = &[FirstResultP99Ms, P50Ms, P99Ms, MaxMs, ResidentP99Ms, LinkDropShare];
-        for (variant, peer_count, operation) in [
-            (MAIN_VARIANT, STAMPEDE_PEER_COUNT, Operation::Download { byte_count: 100_000 }),
-            ("upload", STAMPEDE_PEER_COUNT, Operation::Upload { byte_count: 100_000 }),
-            ("small", STAMPEDE_PEER_COUNT, Operation::Download { byte_count: 60_000 }),
-            ("large", STAMPEDE_PEER_COUNT / 2, Operation::Download { byte_count: MIB }),
-        ] {
-            let load = Load { peer_count: peer_count / divisor, operation, schedule: Schedule::Job { window: SECOND } };
-            let duration = HOST_LINK.compute_duration(load.peer_count as u64 * operation.count_bytes());
-            for system in [System::Tercet, System::Tonic, System::TcpFloor] {
-                let trial = Trial { resident_load: Some(create_residents(duration)), ..Trial::new(system, load) };
-                let path = Path { round_trip: HOST_LINK_ROUND_TRIP, bottleneck: Some(HOST_LINK) };
-                self.add_trial(variant, trial, METRICS).path = Some(path);
-            }
         }
     }
 
@@ -275,9 +274,6 @@ impl Plan {
         for struct_count in [1, 31, 1023] {
             add_load(format!("structs_{struct_count}"), 8, Operation::EchoTree { struct_count });
         }
-        for count in [1, 10, 100, 1000] {
-            add_load(format!("references_{count}"), 8, Operation::GiveReferences { count });
-        }
         for byte_count in [16, 4096, MIB, 256 * MIB, 5120 * MIB] {
             add_load(format!("stream_{byte_count}"), 1, Operation::Upload { byte_count });
         }
@@ -296,7 +292,7 @@ impl Plan {
             ] {
                 let trial = Trial::new(system, self.create_sequential_load(operation));
                 let case = self.add_trial(&format!("round_trip_{milliseconds}"), trial, metrics);
-                case.path = Some(Path { round_trip: Duration::from_millis(milliseconds), bottleneck: None });
+                case.path = Some(Path::Delayed(Duration::from_millis(milliseconds)));
             }
         }
     }
@@ -342,7 +338,6 @@ impl Plan {
         for (variant, trial) in [
             ("instant", create_trial(instant, SECOND)),
             ("stock_buffer", stock_buffer),
-            ("identities_20000", create_trial(create_stampede(20_000, SECOND), SECOND * 3)),
             ("download", create_trial(Load { operation, ..create_stampede(STAMPEDE_PEER_COUNT, SECOND) }, SECOND * 3)),
         ] {
             self.add_trial(variant, trial, &[P99Ms, MaxMs, ResidentP99Ms, CpuUsPerOp]);
@@ -377,12 +372,14 @@ impl Plan {
 
     fn add_handoff(&mut self, variant: &str, system: System, handoff: Handoff) {
         let task = Task::Handoffs { handoff, count: self.duration.div_duration_f64(DELAYED_ROUND_TRIP) as usize };
-        self.add_case(variant, system, task, LATENCY_METRICS).path =
-            Some(Path { round_trip: DELAYED_ROUND_TRIP, bottleneck: None });
+        self.add_case(variant, system, task, LATENCY_METRICS).path = Some(Path::Delayed(DELAYED_ROUND_TRIP));
     }
 
     fn add_trial(&mut self, variant: &str, trial: Trial, metrics: &'static [Metric]) -> &mut Case {
-        self.add_case(variant, trial.host.system, Task::Trial(trial.into()), metrics)
+        let path = trial.links.map(|_| Path::Private);
+        let case = self.add_case(variant, trial.host.system, Task::Trial(trial.into()), metrics);
+        case.path = path;
+        case
     }
 
     fn add_case(&mut self, variant: &str, system: System, task: Task, metrics: &'static [Metric]) -> &mut Case {
