@@ -133,3 +133,27 @@ fn killed_shard_breaks_references_but_a_restarted_worker_does_not() {
         assert!(run.get_metric("reissued_jobs") > 0.0, "{kind_and_target}");
     }
 }
+
+#[test]
+fn jobs_outlast_their_unknown_calls_only_on_persistent_objects() {
+    let execute_crash = |share: &str| {
+        Run::execute(&[
+            share,
+            "duration_s=6",
+            "artifacts.resumable=true",
+            "reissue={ attempts = 2, backoff_ms = 10 }",
+            "jobs.duration_s={ fixed = 60 }",
+            // No handoff is in progress at the kill, and the pause leaves calls unanswered.
+            "step=[{ at_s = 0.5, handoff_factor = 0 }]",
+            "fault=[{ at_s = 2, kind = 'pause', target = 'shards', length_s = 0.7 }, \
+                    { at_s = 2.5, kind = 'kill_restart', target = 'shards', length_s = 0.5 }]",
+        ])
+    };
+    let run = execute_crash("jobs.persistent_object_share=1");
+    assert!(run.get_metric("min_unknown_calls") > 0.0);
+    assert_eq!(["broken_references", "reissued_jobs"].map(|name| run.get_metric(name)), [0.0; 2]);
+    assert!(run.list_events("run").any(|event| event["node"].as_str().unwrap().ends_with(".1")));
+
+    let control = execute_crash("jobs.persistent_object_share=0");
+    assert!(["broken_references", "reissued_jobs"].iter().all(|name| control.get_metric(name) > 0.0));
+}

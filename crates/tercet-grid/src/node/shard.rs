@@ -35,9 +35,9 @@ pub fn configure_persistence(driver: &'static Driver, builder: NodeBuilder) -> R
         STORE.set(store).ok().context("this process already has a store")?;
     }
     Ok(match has_persistent_objects {
-        true => {
-            builder.state_directory(directory.join("node")).object_loader(|node, key| load_object(driver, node, key))
-        }
+        true => builder
+            .state_directory(directory.join("node"))
+            .object_loader(move |node, key| load_object(driver, node, key)),
         false => builder,
     })
 }

@@ -203,8 +203,8 @@ impl<'a> StampedeRun<'a> {
             false if find_group(node) == find_group(self.planned.shard) => 0,
             false => self.summary.stampede_jobs.get(&(self.index, node)).map_or(0, |job| job.count_bytes()[0]),
         };
-        let recipients = self.planned.recipients.iter();
-        let byte_counts = recipients.filter_map(|&node| Some((find_group(node)?, count_foreign_bytes(node))));
+        let nodes = 0..self.plan.get_node_count();
+        let byte_counts = nodes.filter_map(|node| Some((find_group(node)?, count_foreign_bytes(node))));
         Some(byte_counts.into_grouping_map().sum().into_values().max()? as f64 / self.get_blob_bytes()?)
     }
 
