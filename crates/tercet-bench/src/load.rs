@@ -162,9 +162,9 @@ impl Generator {
                 poller.inspect(|poller| poller.abort());
             }
             Schedule::Truncated { duration } => {
-                let initial_bytes = pattern::count_checked_bytes();
+                let initial_bytes = pattern::count_received_bytes();
                 timeout(duration, run_closed_loop(&clients, 1, duration, &recorder)).await.ok().transpose()?;
-                recorder.report.borrow_mut().byte_count = pattern::count_checked_bytes() - initial_bytes;
+                recorder.report.borrow_mut().byte_count = pattern::count_received_bytes() - initial_bytes;
             }
             Schedule::Mesh { host_count, transfer_count } => {
                 self.run_mesh(&clients, host_count, transfer_count, &recorder).await?;

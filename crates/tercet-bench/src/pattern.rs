@@ -18,7 +18,7 @@ pub const CHUNK_BYTES: usize = 256 * 1024;
 const SHIFT_COUNT: u64 = 4093;
 const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 
-static CHECKED_BYTES: AtomicU64 = AtomicU64::new(0);
+static RECEIVED_BYTES: AtomicU64 = AtomicU64::new(0);
 static SMALL_DATA: LazyLock<&[u8]> = LazyLock::new(|| generate_data(CHUNK_BYTES));
 static LARGE_DATA: LazyLock<&[u8]> = LazyLock::new(|| generate_data(MAX_PAYLOAD_BYTES));
 
@@ -74,7 +74,6 @@ pub async fn check_slow_stream<E: Into<anyhow::Error>>(chunks: impl Stream<Item 
 /// Checks that `data` is the stream's content at `offset`, and returns the offset after it.
 pub fn check_chunk(mut offset: u64, mut data: &[u8]) -> Result<u64> {
     let end = offset + data.len() as u64;
-    CHECKED_BYTES.fetch_add(data.len() as u64, Ordering::Relaxed);
     while offset < end {
         let expected = get_chunk(offset, end);
         ensure!(data.starts_with(&expected), "the {} bytes at stream offset {offset} are corrupt", expected.len());
@@ -85,13 +84,18 @@ pub fn check_chunk(mut offset: u64, mut data: &[u8]) -> Result<u64> {
 }
 
 /// Returns the stream bytes that this process has received, those of unfinished streams included.
-pub fn count_checked_bytes() -> u64 {
-    CHECKED_BYTES.load(Ordering::Relaxed)
+pub fn count_received_bytes() -> u64 {
+    RECEIVED_BYTES.load(Ordering::Relaxed)
+}
+
+pub fn add_received_bytes(byte_count: usize) {
+    RECEIVED_BYTES.fetch_add(byte_count as u64, Ordering::Relaxed);
 }
 
 /// Checks the content of `chunks` and returns its length.
 pub async fn check_stream<E: Into<anyhow::Error>>(chunks: impl Stream<Item = Result<Bytes, E>>) -> Result<u64> {
-    chunks.err_into().try_fold(0, |offset, chunk| std::future::ready(check_chunk(offset, &chunk))).await
+    let chunks = chunks.err_into().inspect_ok(|chunk| add_received_bytes(chunk.len()));
+    chunks.try_fold(0, |offset, chunk| std::future::ready(check_chunk(offset, &chunk))).await
 }
 
 pub fn check_length(actual: u64, expected: u64) -> Result<()> {

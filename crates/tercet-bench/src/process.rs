@@ -64,6 +64,10 @@ impl Child {
         let output = BufReader::new(process.stdout.take().expect("stdout is piped"));
         let mut child = Self { process, input, output };
         child.send(&(role, cores, link))?;
+        if link.is_some() {
+            // `ip` can miss a device while another process adds one.
+            child.receive::<()>()?;
+        }
         Ok(child)
     }
 
@@ -134,7 +138,10 @@ pub fn run_child() -> Result<ExitCode> {
     pin_to_cores(&cores)?;
     // A paused process cannot watch its parent.
     nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
-    link.map(Link::enter_namespace).transpose()?;
+    if let Some(link) = link {
+        link.enter_namespace()?;
+        send_to_parent(&())?;
+    }
     match role {
         Role::Coordinator { task, path } => {
             nix::unistd::alarm::set(RUN_TIMEOUT_SECONDS);

@@ -6,10 +6,11 @@ mod scheduler;
 
 use std::{
     any::Any,
+    collections::HashMap,
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -148,8 +149,13 @@ fn spawn_nodes(node_count: usize, cores: &[usize], create_role: impl Fn(usize) -
 
 /// Returns the datagrams that this network namespace has sent, and those that a full socket has dropped.
 fn read_datagram_counts() -> Result<[u64; 2]> {
-    let counters = procfs::net::snmp()?;
-    Ok([counters.udp_out_datagrams, counters.udp_rcvbuf_errors])
+    // `procfs::net::snmp` fails in a namespace that has had no ICMP message.
+    let table = std::fs::read_to_string("/proc/self/net/snmp")?;
+    let mut rows = table.lines().filter(|line| line.starts_with("Udp:")).map(str::split_whitespace);
+    let counters: HashMap<_, _> = rows.next().into_iter().flatten().zip(rows.flatten()).collect();
+    let read_counter =
+        |name| anyhow::Ok(counters.get(name).with_context(|| format!("{table:?} lacks {name}"))?.parse()?);
+    Ok([read_counter("OutDatagrams")?, read_counter("RcvbufErrors")?])
 }
 
 /// Reads `CLOCK_MONOTONIC`, which all processes share.

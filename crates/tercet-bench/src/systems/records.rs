@@ -237,6 +237,7 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         let read_count = self.source.read(&mut self.buffer[self.unread.end..]).await?;
         ensure!(read_count > 0, "the peer closed the connection");
         self.unread.end += read_count;
+        pattern::add_received_bytes(read_count);
         Ok(())
     }
 
