@@ -1,6 +1,6 @@
 //! Runs the optional tables of a workload on a tiny grid, and looks for their effects in the history and the report.
 
-use std::{fs, process::Command};
+use std::{collections::HashSet, fs, process::Command};
 
 use serde_json::Value;
 
@@ -152,7 +152,8 @@ fn jobs_outlast_their_unknown_calls_only_on_persistent_objects() {
     let run = execute_crash("jobs.persistent_object_share=1");
     assert!(run.get_metric("min_unknown_calls") > 0.0);
     assert_eq!(["broken_references", "reissued_jobs"].map(|name| run.get_metric(name)), [0.0; 2]);
-    assert!(run.list_events("run").any(|event| event["node"].as_str().unwrap().ends_with(".1")));
+    let hosts: HashSet<_> = run.list_events("load").map(|event| &event["node"]).collect();
+    assert_eq!(hosts.len(), 4, "expected two processes of each shard");
 
     let control = execute_crash("jobs.persistent_object_share=0");
     assert!(["broken_references", "reissued_jobs"].iter().all(|name| control.get_metric(name) > 0.0));
