@@ -272,6 +272,11 @@ impl LinkHandle<'_> {
         }
     }
 
+    /// Makes the peer acknowledge the next datagram at once.
+    pub fn request_ping(&mut self) {
+        self.schedule().into_iter().for_each(|(link, _)| link.request_ping());
+    }
+
     /// Whether the peer is known to have completed the handshake. Until then, a responder's session may come from a replay,
     /// or from an initiator that has given up.
     pub fn is_confirmed(&self) -> bool {

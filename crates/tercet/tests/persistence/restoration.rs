@@ -20,8 +20,9 @@ async fn start_hanging_call(host: &Host, counter: &CounterRef) -> Call<()> {
 
 async fn kill_and_wait(host: &mut Host, counter: &CounterRef) {
     host.kill().await;
-    assert_matches!(counter.get().await, Err(CallError::OutcomeUnknown(UnknownReason::PortClosed(_))));
-    assert_eq!(counter.state(), ReferenceState::Restoring);
+    let call = counter.get();
+    wait_for_state(counter, ReferenceState::Restoring).await;
+    call.cancel();
 }
 
 async fn connect_recipient(giver: &Node) -> (RecipientRef, UnboundedReceiver<CounterRef>, Node) {

@@ -166,6 +166,35 @@ fn send_the_waiting_calls_to_a_host_that_was_only_cut_off() {
 }
 
 #[test]
+fn lose_no_call_that_follows_a_silence_and_delay_it_by_one_round_trip() {
+    for has_restarted in [false, true] {
+        let (mut cluster, reference) = Cluster::new(&Config::default());
+        if has_restarted {
+            cluster.restart_host(&Config::default());
+        }
+        cluster.run_for(SECOND + SECOND / 10);
+        let call = cluster.start_call(reference, OutgoingCall::default());
+        // This network has no delay.
+        cluster.run_for(Duration::ZERO);
+        assert_eq!((cluster.requests[HOST].is_empty(), cluster.finish_loads()), (has_restarted, has_restarted.into()));
+        cluster.answer_requests(HOST);
+        assert_eq!(cluster.find_outcome(call), Some(Ok(())));
+    }
+}
+
+#[test]
+fn carry_withheld_calls_in_the_wormhole_of_a_gift() {
+    let (mut cluster, reference) = Cluster::new(&Config::default());
+    cluster.cut = Some([CALLER, HOST]);
+    cluster.run_for(3 * SECOND);
+    cluster.start_call(reference, create_call(vec![1]));
+    cluster.run_for(3 * SECOND);
+    let gift = cluster.give_reference(&reference.into());
+    assert_eq!(cluster.get_state(CALLEE, gift), ReferenceState::Healthy);
+    assert_eq!(cluster.take_request(HOST).unwrap().message.payload, [1]);
+}
+
+#[test]
 fn confirm_a_revocation_only_once_a_write_has_succeeded() {
     let (mut cluster, reference) = Cluster::new(&Config::default());
     let revoker = cluster.endpoints[CALLER].create_revoker();

@@ -38,7 +38,7 @@ pub(in crate::rpc) struct Imports {
     last_number: ReferenceNumber,
     unconfirmed_count: u32,
     call_bytes: wormhole::CallBytes,
-    /// References that wait for the end of the handshake before they choose a session.
+    /// References that wait for the end of the handshake before they choose a session, or later for a sign of the host.
     waiters: LazyBox<Vec<ReferenceId>>,
     pub(super) credit: SessionCredit,
     issuer: Option<Box<issuer::CertificateIssuer>>,
@@ -190,6 +190,7 @@ pub(super) fn advance(context: &mut Context) -> Option<Time> {
         issuer::report_certificates(context, false);
     }
     update_suspicion(context);
+    restoration::release_withheld_calls(context);
     issuer::update_shared_clock(context);
     host_clock::advance_clock_wait(context)
 }

@@ -9,8 +9,13 @@ use crate::rpc::holder::{HostCredential, HostGeneration, Origin, RETRY_INTERVAL,
 use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::partition::{ImportMessage, Phase, Task};
 use crate::rpc::persistence::MAX_TOKEN_BYTES;
+use crate::timers::{PROBE_INTERVAL, scale};
 use crate::wire::Wire;
 use crate::{ReferenceError, ReferenceId, SessionError, Time};
+
+/// After this silence, a call first waits for a round trip, since its host may have restarted
+/// (`journal/decisions/handoffs/persistence.md`). A host that has calls is never silent for as long.
+const MAX_TRUSTED_SILENCE: Duration = scale(PROBE_INTERVAL, 2, 1);
 
 /// Without an address, the host cannot be dialled again.
 pub(super) fn store_credential(context: &mut Context, frame: CredentialFrame) -> Option<()> {
@@ -43,12 +48,46 @@ pub(super) fn finish_restoration(context: &mut Context, id: ReferenceId) {
     context.tables.set_restoring(id, false);
 }
 
-/// Lets the references continue that have waited for a suspect peer.
+/// Returns whether the calls of a reference with a token wait for a sign of its host, and asks for one. A call that is not
+/// transmitted can continue at the host's successor.
+pub(super) fn withhold_calls(context: &mut Context, id: ReferenceId) -> bool {
+    let reference = &context.tables.references[id];
+    // A gift must not depend on the giver's link, so its wormhole needs the calls before it.
+    if reference.is_restoring || !may_have_stopped(context) || reference.calls.has_unsent_before_gift() {
+        return reference.is_restoring;
+    }
+    if context.imports.waiters.is_empty() {
+        let keeps_open = context.imports.issuer.as_ref().is_some_and(|issuer| issuer.keeps_open);
+        context.send(&ExportFrame::KeepOpen(keeps_open));
+        context.link.request_ping();
+    }
+    context.imports.add_waiter(id);
+    true
+}
+
+/// Sends the calls that [`withhold_calls`] has stopped, once the host has answered.
+#[inline]
+pub(super) fn release_withheld_calls(context: &mut Context) {
+    let is_acknowledged = |context: &Context| !context.link.is_suspect() && context.link.count_message_bytes() == 0;
+    if !context.imports.waiters.is_empty()
+        && context.peer.info().is_some()
+        && (!may_have_stopped(context) || is_acknowledged(context))
+    {
+        std::mem::take(&mut context.imports.waiters)
+            .iter()
+            .for_each(|&id| context.tables.outbox.schedule_reference(id));
+    }
+}
+
+fn may_have_stopped(context: &Context) -> bool {
+    context.link.last_arrival() + MAX_TRUSTED_SILENCE <= context.now() || context.link.is_suspect()
+}
+
+/// Lets the references continue whose host has answered after its port was reported closed.
 pub(super) fn resume_references(context: &mut Context) {
     for &id in context.imports.entries.values().filter(|_| context.peer.get_credential().is_some()) {
         if !context.tables.references[id].import.is_unconfirmed {
             context.tables.set_restoring(id, false);
-            context.tables.outbox.schedule_reference(id);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Sends the calls of one import.
 
 use super::wormhole::mark_wormhole_end;
-use super::{Context, clear_target, find_number, insert_import};
+use super::{Context, clear_target, find_number, insert_import, restoration};
 use crate::rpc::frame::{CallFlags, CallFrame, ExportFrame};
 use crate::rpc::holder::{Call, Content, OutgoingGift, State};
 use crate::rpc::ids::{CallName, ReferenceNumber};
@@ -110,10 +110,10 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
 
 /// Returns whether `call` can be sent now.
 fn request_credit(context: &mut Context, id: ReferenceId, call: CallId) -> bool {
+    let is_withheld = context.tables.references[id].token.is_some() && restoration::withhold_calls(context, id);
     let (call, reference) = (&context.tables.calls[call], &mut context.tables.references[id]);
     let must_wait = match reference.state {
-        // A call that is not transmitted can continue at the host's successor.
-        State::Confirmed { .. } => reference.is_restoring || (context.imports.is_suspect && reference.token.is_some()),
+        State::Confirmed { .. } => is_withheld,
         // Gifts and streams cannot be taken back from a callee that turns out not to be the host.
         State::Promised | State::Unconfirmed { .. } if reference.is_recallable() => {
             call.terms.has_transfer() || !call.gifts().is_empty()

@@ -1,0 +1,60 @@
+# References that survive their host's crash
+
+**Conclusion.** The holder keeps a sealed token, and the host stores only revocations and evictions. A reference stays confirmed while it is
+restored, and one handshake for each host restores all that a partition holds. Log entries and tokens are ordered by counters, not by time. A
+persistent handoff takes 3.4% more instructions than another, and writes nothing.
+
+## Problem
+
+A restart broke every reference. A rolling restart at peak reissued 3,302 jobs, and a worker whose scheduler had died could not go on at all.
+Logging every call, as Waterken does, puts a disk write on each. Logging every handoff puts one on the main job's critical path.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| What admits the handshake? | The token itself: up to 1.7 KB with the largest grant and 16 revokers, which exceeds the first datagram. A small credential for each session. | The credential. It also serves a giver that holds only revokers. |
+| When are tokens presented? | In the first message, which saves a round trip but can be replayed, and is rebuilt for each attempt. After the handshake. | After. An attempt costs the same for one reference and for 60,000, and no rule about replays is needed. |
+| A new reference state? | A state between unconfirmed and confirmed, which each `match` must learn. A flag on a confirmed reference. | The flag. Truncation, `ready()` and breaks needed no change. |
+| Positions | Rebase the calls and fences to 0. Keep them, and let the first frame be a `Skip`. | Keep them. Unsent gifts and prerequisites stay valid. |
+| Identity | A separate stable ID in the token's frame, which changes `object_id()` between a certificate and its confirmation. A stable object number. | A 63-bit keyed hash of the key as the number. Certificates, `Hosted` and 0.3.0 givers carry it unchanged. |
+| A revoker's name | Its original session and number, which needs a list of sessions and a new frame. The giver's ID, incarnation and partition, and the number. | The latter. An ordinary `Revoke` in any session with a successor works. |
+| The token's cipher | A MAC only, which shows holders the object's key. AES-GCM with a counter, which processes cannot share. AES-GCM-SIV. | AES-GCM-SIV |
+
+## What the first design got wrong
+
+- **Purging by the wall clock revives rights.** A token issued under a clock that is ahead outlives an entry that was written under a
+  correct one, even with a high-water mark. A cut-off of an eviction by time of issue fails in the same way. Tokens and entries now carry a stamp
+  of generation and sequence. Dropping an entry raises a horizon, so the limit fails closed by the same mechanism.
+- **A torn append.** The first version could not tell an interrupted append from a damaged, confirmed block, and refused every token. In the
+  simulator, 58 of 165 seeds without any damage lost all references. Ignoring a short block would let a truncated file revive a right. A second
+  `fsync` for a commit record would double a revocation's latency. The header now gets the committed length after the block's `fsync`,
+  without one of its own. Only a power loss together with damage to the last block goes unnoticed.
+- **The claim on a key was held by a wrapper** of the application's object. The loader's own reference could outlive that wrapper, so the
+  next load preceded the destructor in 9 of 500 seeds. The claim is now a field of the object.
+- **A closing host refused its own tokens.** Holders dial as soon as they get `Shutdown`, reached the old process, and took its refusal
+  for an answer after the lease. A closed node with a state directory now ignores first messages.
+- **A successor at `max_sessions`** completes the handshake and then closes, which would have restarted the restoration at once. Such an attempt
+  now waits 0.5 s.
+
+## The first call after a silence
+
+An idle holder learns of a restart only from its next renewal, up to 10 s later. Its first call reaches the successor, which answers `Reset`.
+That call is unknown, although it never ran: only a comparison of clocks could prove that no copy reached the predecessor, and time must not
+decide safety. The successor cannot notify holders, since it has stored none. So a call on a reference with a token waits for one round trip
+if the host has been silent for 2 s, as a connection pool validates an idle connection. The threshold exceeds the interval of pings to a host
+that has calls, so a busy session never pays it. A call that a gift follows is sent at once, since the wormhole must carry it.
+
+## Load on a host that stays down
+
+One holder with one waiting call, on a simulated network, in the second half of each outage. The lease ends at 70 s.
+
+| Outage | Port closed: bytes/s, dials/s, found after | Silent: bytes/s, dials/s, found after |
+|---|---|---|
+| 3 s | 118, 0.5, 0.29 s | 43, 1.0, 0.12 s |
+| 30 s | 119, 0.9, 0.07 s | 45, 0.3, 0.75 s |
+| 90 s | 161, 0.9, 0.37 s | 161, 0.6, 1.7 s |
+| 600 s | 31, 0.1, 8.8 s | 182, 0.6, 10 s |
+
+Within the lease, the old session's pings find the successor, and cost no public-key work. A first version counted the outage from the
+end of the session, and sent 273 bytes and 1.4 dials a second just after the lease.
