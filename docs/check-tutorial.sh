@@ -48,9 +48,25 @@ extract_blocks rust | awk '/^\/\/ src\// { path = $2 } { print > path }'
 cargo build
 
 for program in shard worker; do
-    "$CARGO_TARGET_DIR/debug/$program" > "$program.log" &
+    "$CARGO_TARGET_DIR/debug/$program" >> "$program.log" &
     wait_for_line "$program.log" "$program is ready"
 done
 "$CARGO_TARGET_DIR/debug/scheduler"
+wait_for_line worker.log "$(extract_blocks text)"
+cat worker.log 7.artifact
+
+start_persistent_shard() {
+    "$CARGO_TARGET_DIR/debug/persistent_shard" > "$1" &
+    wait_for_line "$1" "persistent_shard is ready"
+}
+
+rm 7.artifact
+: > worker.log
+start_persistent_shard first.log
+"$CARGO_TARGET_DIR/debug/scheduler"
+kill -KILL "$(cat shard.pid)"
+wait "$(cat shard.pid)" || true
+test ! -e 7.artifact
+start_persistent_shard second.log
 wait_for_line worker.log "$(extract_blocks text)"
 cat worker.log 7.artifact
