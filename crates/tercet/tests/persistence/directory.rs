@@ -108,3 +108,17 @@ async fn calls_and_handoffs_write_nothing() {
     revoker.revoke().await.unwrap();
     assert!(std::fs::read(host.get_path("tercet/state")).unwrap().len() > before.len());
 }
+
+#[tokio::test]
+async fn write_to_a_replaced_file_fails_the_health_check_and_is_repeated() {
+    let directory = tempfile::tempdir().unwrap();
+    let (node, path) = (create_builder(directory.path()).start().await.unwrap(), directory.path().join("state"));
+    let peer = NodeId::from_bytes([7; 32]);
+    std::fs::copy(&path, path.with_extension("copy")).unwrap();
+    std::fs::rename(path.with_extension("copy"), &path).unwrap();
+    let error = node.evict_durably(peer).await.unwrap_err();
+    assert!(error.to_string().contains("replaced"), "{error}");
+    assert_matches!(node.check_health(), Health::Unavailable { .. });
+    wait_until(|| node.check_health() == Health::Serving).await;
+    assert!(std::fs::read(&path).unwrap().windows(32).any(|bytes| bytes == peer.as_bytes()));
+}

@@ -75,7 +75,8 @@ pub struct StateWrite {
 }
 
 impl StoredState {
-    /// Starts the next generation of a directory's `file`. Its first write must be durable before the node reads a packet.
+    /// Starts the next generation of a directory's `file`. Before the node reads a packet, the driver must
+    /// [report the wall clock](Self::advance_wall_clock), and then make the first write durable.
     ///
     /// Without a file, or with that of another `directory_identity`, the state has a new ID, and accepts no earlier token.
     pub fn open(
@@ -96,14 +97,14 @@ impl StoredState {
         });
         contents.generation = contents.generation.saturating_add(1);
         let keys = StateKeys::new(key, contents.state_id);
-        let log = Mutex::new(Log { wall_origin: contents.high_water_mark, contents, ..Log::default() });
+        let log = Mutex::new(Log { contents, ..Log::default() });
         Ok(Self { keys, token_lifetime: config.restore_token_lifetime, max_entry_count, log })
     }
 
     /// Reports the time since the Unix epoch at `now`, and removes the expired entries. A step backwards is ignored.
     pub fn advance_wall_clock(&self, now: Time, wall_time: Duration) {
         let log = &mut *lock(&self.log);
-        log.raise_wall_clock(now, wall_time);
+        log.raise_wall_clock(now, wall_time.max(log.contents.high_water_mark));
         let wall_time = log.to_wall_time(now);
         log.contents.revocations.remove_expired(wall_time);
         log.contents.evictions.remove_expired(wall_time);

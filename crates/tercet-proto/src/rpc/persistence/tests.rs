@@ -171,6 +171,14 @@ fn extend_no_gift_by_a_clock_that_was_set_back() {
 }
 
 #[test]
+fn add_no_wait_for_the_lock_to_the_wall_clock() {
+    let (key, entropy, now) = (NodeKey::from_bytes([1; 32]), Entropy::from_seed([2; 32]), Time::ZERO + HOUR);
+    let state = StoredState::open(Some(&Host::create().file), b"identity", &key, &Config::default(), entropy).unwrap();
+    state.advance_wall_clock(now, START);
+    assert_eq!(state.start_period(now).started_at, START);
+}
+
+#[test]
 fn refuse_only_older_revocable_tokens_beyond_the_limit() {
     let mut first = Host::start(None, START, &Config { max_logged_revocations: 2, ..Config::default() }).unwrap();
     let [plain, oldest] = [&[][..], &[0]].map(|revokers| first.issue_token(1, revokers));

@@ -245,6 +245,14 @@ fn renew_more_tokens_than_one_step_holds_and_restore_them_under_their_giver() {
 }
 
 #[test]
+fn close_an_idle_session_in_spite_of_frequent_renewals() {
+    let (mut cluster, reference) = Cluster::new(&Config { restore_token_lifetime: 4 * SECOND, ..Config::default() });
+    cluster.endpoints[CALLER].reference(reference).release();
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.endpoints[HOST].session_count(), 0);
+}
+
+#[test]
 fn request_no_load_for_the_token_of_another_holder() {
     let (mut cluster, reference) = Cluster::new(&Config::default());
     let gift = cluster.give_reference(&reference.into());

@@ -1,7 +1,7 @@
 //! A state directory in the file system.
 
 use std::collections::BTreeSet;
-use std::fs::{DirBuilder, File, OpenOptions};
+use std::fs::{DirBuilder, File, Metadata, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -20,11 +20,11 @@ const STATE_FILE: &str = "state";
 const NEW_STATE_FILE: &str = "state.new";
 
 /// A device and an inode.
-type DirectoryId = (u64, u64);
+type FileId = (u64, u64);
 
 /// An `fcntl` lock is not inherited by a forked child, unlike `flock`. But it excludes only other processes, and ends when
 /// its process closes any descriptor of the file. So the lock file of a directory in this set is never opened again.
-static LOCKED_DIRECTORIES: Mutex<BTreeSet<DirectoryId>> = Mutex::new(BTreeSet::new());
+static LOCKED_DIRECTORIES: Mutex<BTreeSet<FileId>> = Mutex::new(BTreeSet::new());
 
 /// Each operation under way has a clone, and so keeps the lock.
 #[derive(Clone)]
@@ -37,8 +37,8 @@ struct Files {
     directory: File,
     /// Present from the first replacement on. Appends then need no free descriptor.
     state: Mutex<Option<File>>,
-    _lock: File,
-    _registration: ScopeGuard<DirectoryId, fn(DirectoryId)>,
+    lock: File,
+    _registration: ScopeGuard<FileId, fn(FileId)>,
 }
 
 impl LockedDirectory {
@@ -46,22 +46,19 @@ impl LockedDirectory {
         let path = std::path::absolute(path)?;
         DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
         let directory = File::open(&path)?;
-        let id = directory.metadata().map(|metadata| (metadata.dev(), metadata.ino()))?;
+        let id = get_file_id(&directory.metadata()?);
         if !LOCKED_DIRECTORIES.lock().insert(id) {
             return Err(io::Error::new(io::ErrorKind::WouldBlock, "another node of this process has locked it"));
         }
-        let _registration = scopeguard::guard(id, (|id| _ = LOCKED_DIRECTORIES.lock().remove(&id)) as fn(DirectoryId));
+        let _registration = scopeguard::guard(id, (|id| _ = LOCKED_DIRECTORIES.lock().remove(&id)) as fn(FileId));
         let lock = create_options().open(path.join(LOCK_FILE)).map_err(name_file(LOCK_FILE))?;
-        fcntl_lock(&lock, FlockOperation::NonBlockingLockExclusive).map_err(|errno| match errno {
-            Errno::AGAIN | Errno::ACCESS => io::Error::new(io::ErrorKind::WouldBlock, "another process has locked it"),
-            errno => name_file(LOCK_FILE)(errno.into()),
-        })?;
+        lock_file(&lock)?;
         // A device number can change at a reboot. A copy has another inode, or a reused one with a later birth time.
         let metadata = lock.metadata()?;
         let birth_time =
             metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
         let identity = [&metadata.ino().to_be_bytes()[..], &birth_time.as_nanos().to_be_bytes()].concat();
-        Ok(Self(Arc::new(Files { path, identity, directory, state: Mutex::default(), _lock: lock, _registration })))
+        Ok(Self(Arc::new(Files { path, identity, directory, state: Mutex::default(), lock, _registration })))
     }
 
     fn run_blocking<T: Send + 'static>(
@@ -69,9 +66,9 @@ impl LockedDirectory {
         operation: impl FnOnce(&Files) -> io::Result<T> + Send + 'static,
     ) -> BoxFuture<io::Result<T>> {
         let files = self.0.clone();
-        Box::pin(
-            async move { tokio::task::spawn_blocking(move || operation(&files)).await?.map_err(name_file(STATE_FILE)) },
-        )
+        // The application can have released the lock, by closing a descriptor of that file.
+        let run = move || lock_file(&files.lock).and_then(|()| operation(&files).map_err(name_file(STATE_FILE)));
+        Box::pin(async move { tokio::task::spawn_blocking(run).await? })
     }
 }
 
@@ -93,7 +90,11 @@ impl StateDirectory for LockedDirectory {
             let file = state.as_mut().ok_or(io::ErrorKind::NotFound)?;
             file.write_all(&bytes)?;
             file.sync_data()?;
-            file.write_all_at(&header, 0)
+            file.write_all_at(&header, 0)?;
+            match get_file_id(&file.metadata()?) == get_file_id(&files.path.join(STATE_FILE).metadata()?) {
+                true => Ok(()),
+                false => Err(io::Error::other("another program has replaced it")),
+            }
         })
     }
 
@@ -108,6 +109,17 @@ impl StateDirectory for LockedDirectory {
             files.directory.sync_all()
         })
     }
+}
+
+fn lock_file(file: &File) -> io::Result<()> {
+    fcntl_lock(file, FlockOperation::NonBlockingLockExclusive).map_err(|errno| match errno {
+        Errno::AGAIN | Errno::ACCESS => io::Error::new(io::ErrorKind::WouldBlock, "another process has locked it"),
+        errno => name_file(LOCK_FILE)(errno.into()),
+    })
+}
+
+fn get_file_id(metadata: &Metadata) -> FileId {
+    (metadata.dev(), metadata.ino())
 }
 
 fn create_options() -> OpenOptions {

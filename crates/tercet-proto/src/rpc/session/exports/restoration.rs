@@ -60,7 +60,8 @@ impl Exports {
     #[inline]
     pub(super) fn renew_tokens(&mut self, context: &mut Context) -> Time {
         match &context.peer.extras.token_issuer {
-            Some(issuer) if !context.peer.is_ended() => {
+            // A renewal would restart the linger of an idle session.
+            Some(issuer) if !context.peer.is_ended() && !self.is_idle() => {
                 let due_at = issuer.compute_renewal_time(context.tables);
                 if context.now() < due_at { due_at } else { self.continue_renewal(context) }
             }
