@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, ExitStatus};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -35,7 +35,8 @@ pub fn supervise_processes(
                 children[node].push(ChildGuard(command.spawn()?));
             }
             Action::Kill => {
-                if let Some(status) = children[node].drain(..).find_map(|mut child| child.0.try_wait().transpose()) {
+                let mut statuses = children[node].drain(..).filter_map(|mut child| child.0.try_wait().transpose());
+                if let Some(status) = statuses.find(|status| !status.as_ref().is_ok_and(ExitStatus::success)) {
                     return Err(io::Error::other(format!("the process of n{node} ended early: {}", status?)));
                 }
             }
@@ -56,9 +57,10 @@ pub fn run_process(plan: Plan, output_directory: &Path, name: NodeName, origin: 
     let settings = plan.nodes[name.identity as usize];
     let limit = Some(settings.descriptor_limit as u64);
     setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
-    let recorder = Recorder::create(output_directory, name).map_err(io::Error::other)?;
     let observations =
         File::options().append(true).create_new(true).open(to_observation_path(output_directory, name))?;
+    // A process can be killed in between, and each history needs its observations.
+    let recorder = Recorder::create(output_directory, name).map_err(io::Error::other)?;
     let environment =
         Arc::new(RealEnvironment { origin, recorder, observations, output_directory: output_directory.into() });
     let mut builder = match settings.partition_count {
@@ -113,6 +115,10 @@ impl Environment for RealEnvironment {
             }
         }
         path
+    }
+
+    fn exit_process(&self) {
+        std::process::exit(0);
     }
 
     fn may_hold_lock(&self) -> bool {

@@ -56,8 +56,7 @@ impl Process {
 
     /// Drops every task, and returns what the process recorded before that.
     pub fn kill(&self) -> (History, Vec<Observation>) {
-        self.killed.cancel();
-        self.network.lock().get_disk(self.node).lock().release_locks(self.history.lock().node);
+        self.exit_process();
         (self.history.lock().clone(), std::mem::take(&mut self.observations.lock()))
     }
 }
@@ -141,7 +140,9 @@ impl Environment for Process {
     }
 
     fn record_event(&self, event: Event) {
-        self.history.lock().push(self.elapsed().as_micros() as u64, event);
+        if !self.killed.is_cancelled() {
+            self.history.lock().push(self.elapsed().as_micros() as u64, event);
+        }
     }
 
     fn record_observation(&self, observation: Observation) {
@@ -153,6 +154,11 @@ impl Environment for Process {
             self.network.lock().get_disk(self.node).lock().copy_directory(source.as_ref(), name.as_ref());
         }
         name.into()
+    }
+
+    fn exit_process(&self) {
+        self.killed.cancel();
+        self.network.lock().get_disk(self.node).lock().release_locks(self.history.lock().node);
     }
 
     fn may_hold_lock(&self) -> bool {

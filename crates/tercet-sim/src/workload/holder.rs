@@ -9,7 +9,7 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tercet::{Call, CallError, Certificate, Grant, ReferenceState, Remote, Revoker, Uri};
+use tercet::{Call, CallError, Certificate, Grant, ReferenceError, ReferenceState, Remote, Revoker, SessionError, Uri};
 use tercet_check::{CallId, Event, GiftId, NodeName, ReferenceId};
 
 use super::plan::{to_address, to_key};
@@ -121,13 +121,33 @@ impl Holder {
     }
 
     /// Makes a call now, and returns a future that drops it unread after `delay`.
-    pub fn abandon_call(&self, request_length: usize, work: Work, delay: Duration) -> impl Future<Output = ()> + use<> {
-        let ((call, _, pending), application) = (self.send_call(request_length, work, None), self.application.clone());
+    pub fn abandon_call(
+        &self,
+        request_length: usize,
+        work: Work,
+        timeout: Option<Duration>,
+        delay: Duration,
+    ) -> impl Future<Output = ()> + use<> {
+        let ((call, _, pending), application) =
+            (self.send_call(request_length, work, timeout), self.application.clone());
         self.has_unread_call.store(true, Ordering::Relaxed);
         async move {
             tokio::time::sleep(delay).await;
             drop(pending);
             application.environment.record_event(Event::Abandon { call });
+        }
+    }
+
+    /// Makes a call now, and returns a future that cancels it after `delay`.
+    pub fn cancel_call(&self, request_length: usize, delay: Duration) -> impl Future<Output = ()> + use<> {
+        let (call, _, pending) = self.send_call(request_length, Work::Sleep(delay / 2), None);
+        let application = self.application.clone();
+        async move {
+            tokio::time::sleep(delay).await;
+            application.environment.record_event(Event::Shorten { call, remaining_us: 0 });
+            pending.cancel();
+            let result = pending.await;
+            record_end(&application, call, result.as_ref().map(|_| compute_digest(&select_content(call, 8))));
         }
     }
 
@@ -230,7 +250,10 @@ impl Holder {
         let operation = self.start_operation(OperationKind::Handoff);
         let result = self.service.ready().await;
         let confirmed = !self.service.has_failed_handoff();
-        self.application.environment.record_event(Event::Settle { gift, confirmed });
+        // A shutdown ends the wait before the handoff is decided.
+        if result != Err(ReferenceError::Session(SessionError::LocalShutdown)) {
+            self.application.environment.record_event(Event::Settle { gift, confirmed });
+        }
         if finish_operation(&self.application, operation, result).is_some() {
             // A confirmed reference does not depend on its givers.
             self.dependencies.lock().nodes = vec![self.application.index, self.host];

@@ -29,6 +29,8 @@ pub use self::review::{Observation, Recording};
 use crate::random::Random;
 
 const PUBLISHED_NAME: &str = "root";
+/// Handlers can still run for this long after a shutdown.
+const EXIT_DELAY: Duration = Duration::from_millis(900);
 /// Decimal, so that an ID in a report shows its node and its process.
 const IDS_PER_PROCESS: u64 = 100_000_000;
 const IDS_PER_NODE: u64 = 10_000 * IDS_PER_PROCESS;
@@ -45,6 +47,7 @@ pub trait Environment: Send + Sync {
     fn prepare_directory(&self, name: &str, source: Option<&str>) -> PathBuf;
     /// Returns false if the process is known not to hold the lock of a state directory.
     fn may_hold_lock(&self) -> bool;
+    fn exit_process(&self);
 }
 
 /// What the tasks of one process share.
@@ -89,7 +92,7 @@ impl Application {
     }
 }
 
-/// Runs one process of `plan` until the end of the run.
+/// Runs one process of `plan` until the end of the run, or until its shutdown.
 pub async fn run_node(
     plan: Arc<Plan>,
     name: NodeName,
@@ -100,15 +103,16 @@ pub async fn run_node(
     let delay = shutdown_time.map_or(Duration::MAX, |time| time.saturating_sub(environment.elapsed()));
     let mut node = None;
     let serve = async {
-        let application = start_application(plan, name, create_builder, environment, &started).await;
+        let application = start_application(plan, name, create_builder, environment.clone(), &started).await;
         node = Some(application.node.clone());
         run_application(application).await
     };
     _ = tokio::time::timeout(delay, serve).await;
     if let Some(node) = node {
         node.shutdown().await;
+        tokio::time::sleep(EXIT_DELAY).await;
     }
-    std::future::pending().await
+    environment.exit_process();
 }
 
 async fn start_application(

@@ -27,8 +27,7 @@ pub async fn generate_load(application: Arc<Application>) {
     let (plan, role) = (&application.plan, application.plan.nodes[application.index].role);
     let count_nodes = |roles| plan.list_nodes(roles).len() as u32;
     let interval = match role {
-        Role::Worker if plan.scenario == Scenario::Restarts => return restarts::run_holder(application).await,
-        Role::Shard if plan.restarts.has_evictions => return restarts::evict_peers(application).await,
+        _ if plan.scenario == Scenario::Restarts => return restarts::run_program(application).await,
         Role::Scheduler if plan.scenario == Scenario::Stampede => return stampede::assign_jobs(application).await,
         Role::Scheduler => {
             JOB_INTERVAL * count_nodes(&[Role::Scheduler]) / count_nodes(&WORKER_ROLES) / plan.rate_factor

@@ -108,19 +108,22 @@ fn run_step(holder: &Arc<Holder>) {
     let (choice, delay) = (random.draw_integer(0..=99), random.draw_delay(Duration::from_secs(2)));
     let length = if random.draw_bool(0.02) { 100 * KIB } else { random.choose_item([16, 16, 600, 3 * KIB]) };
     let work = if random.draw_bool(0.15) { Work::Sleep(delay / 2) } else { Work::Reply { length } };
-    let timeout = random.choose_item([None, None, Some(Duration::from_secs(3))]);
+    let timeout = random.choose_item([None, None, Some(200), Some(3000)]).map(Duration::from_millis);
     let kind =
         random.choose_item([ObjectKind::Persistent, ObjectKind::Persistent, ObjectKind::Shared, ObjectKind::Transient]);
     let is_revocable = !application.plan.restarts.is_benign && random.draw_bool(0.1);
     drop(random);
+    // The checker allows a call to be read 1 s after its timeout.
+    let delay = delay.min(timeout.unwrap_or(delay) + Duration::from_millis(500));
     match choice {
-        0..50 => application.spawn_task(holder.start_call(length, work, timeout)),
+        0..48 => application.spawn_task(holder.start_call(length, work, timeout)),
+        48..50 => application.spawn_task(holder.cancel_call(length, delay)),
         50..62 => {
             let call = holder.start_call(length, work, timeout);
             application.spawn_task(async move { (sleep(delay).await, call.await) });
         }
         62..66 => holder.detach_call(length, work),
-        66..68 => application.spawn_task(holder.abandon_call(length, work, delay)),
+        66..68 => application.spawn_task(holder.abandon_call(length, work, timeout, delay)),
         68..70 => application.spawn_task(transfer_stream(holder.clone(), 40 * KIB, 0)),
         70..76 => {
             let result = holder.create_object(kind, is_revocable);
@@ -134,7 +137,9 @@ fn run_step(holder: &Arc<Holder>) {
 /// The gift is made at once if the recipient is connected, so that it races with the reference's earlier steps.
 fn pass_gift(holder: &Arc<Holder>) {
     let (application, holder) = (holder.application.clone(), holder.clone());
-    let recipient = choose_node(&application, &[Role::Worker]);
+    let roles =
+        if application.plan.restarts.has_holding_hosts { &[Role::Worker, Role::Shard][..] } else { &[Role::Worker] };
+    let recipient = choose_node(&application, roles);
     let Some(worker) = application.roots.find_holder(recipient) else {
         return holder.application.spawn_task(async move { application.roots.connect(&application, recipient).await });
     };

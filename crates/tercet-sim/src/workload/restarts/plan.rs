@@ -21,6 +21,8 @@ pub struct RestartPlan {
     pub is_benign: bool,
     pub has_evictions: bool,
     pub has_loader_errors: bool,
+    /// Hosts also receive, give and revoke references, to their own objects too.
+    pub has_holding_hosts: bool,
     has_mixed_features: bool,
     /// Tokens are renewed and expire, and the log is purged and overflows, within a run.
     has_low_limits: bool,
@@ -83,13 +85,14 @@ impl Plan {
         let is_benign = random.draw_bool(1.0 / 3.0);
         let [has_evictions, has_loader_errors, has_mixed_features, has_disk_errors, has_low_limits] =
             std::array::from_fn(|_| !is_benign && random.draw_bool(0.3));
-        let [has_clock_steps, has_other_directories, has_long_faults] =
+        let [has_clock_steps, has_other_directories, has_long_faults, has_holding_hosts] =
             std::array::from_fn(|_| !is_benign && random.draw_bool(0.4));
         let max_latency = Duration::from_millis(random.choose_item([2, 20, 500]));
         self.restarts = RestartPlan {
             is_benign,
             has_evictions,
             has_loader_errors,
+            has_holding_hosts,
             has_mixed_features,
             has_low_limits,
             disk: DiskSettings { max_latency, error_probability: if has_disk_errors { 0.05 } else { 0.0 } },
