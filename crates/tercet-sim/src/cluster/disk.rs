@@ -25,6 +25,8 @@ struct Directory {
     /// What a process reads, and what a power loss leaves at least.
     cached: Option<Vec<u8>>,
     durable: Option<Vec<u8>>,
+    /// `cached` is another file than `durable`.
+    is_replaced: bool,
     owner: Option<NodeName>,
 }
 
@@ -35,7 +37,7 @@ impl Disk {
 
     pub fn copy_directory(&mut self, source: &Path, target: &Path) {
         let cached = self.directories.get(source).and_then(|directory| directory.cached.clone());
-        self.directories.entry(target.into()).or_insert(Directory { durable: cached.clone(), cached, owner: None });
+        self.directories.entry(target.into()).or_insert(Directory { durable: cached.clone(), cached, ..Directory::default() });
     }
 
     pub fn is_locked_by(&self, process: NodeName) -> bool {
@@ -46,13 +48,19 @@ impl Disk {
         self.directories.values_mut().for_each(|directory| _ = directory.owner.take_if(|owner| *owner == process));
     }
 
-    /// Keeps a random prefix of each append that has not been synced.
+    /// Keeps or loses each unsynced replacement and header. An unsynced append keeps a prefix, and sometimes zeros after it.
     pub fn lose_power(&mut self) {
-        for Directory { cached, durable, .. } in self.directories.values_mut() {
-            if let Some((cached, durable)) = cached.as_ref().zip(durable.as_mut())
-                && let Some(appended) = cached.strip_prefix(&durable[..])
-            {
-                durable.extend(&appended[..self.random.draw_index(appended.len()).unwrap_or(0)]);
+        for Directory { cached, durable, is_replaced, .. } in self.directories.values_mut() {
+            let keeps_start = self.random.draw_bool(0.5);
+            if std::mem::take(is_replaced) {
+                *durable = if keeps_start { cached.take() } else { durable.take() };
+            } else if let Some((cached, durable)) = cached.as_ref().zip(durable.as_mut()) {
+                let (start, appended) = cached.split_at(durable.len());
+                if keeps_start {
+                    durable.copy_from_slice(start);
+                }
+                durable.extend(&appended[..self.random.draw_integer(0..=appended.len())]);
+                durable.resize(self.random.choose_item([durable.len(), cached.len()]), 0);
             }
             cached.clone_from(durable);
         }
@@ -96,7 +104,7 @@ impl Handle {
 
     async fn sync_file(&self) -> io::Result<()> {
         self.inject_error()?;
-        self.access_directory(|directory| directory.durable.clone_from(&directory.cached)).await
+        self.access_directory(|directory| (directory.durable, directory.is_replaced) = (directory.cached.clone(), false)).await
     }
 }
 
@@ -130,7 +138,7 @@ impl StateDirectory for OpenDirectory {
         let handle = self.0.clone();
         Box::pin(async move {
             handle.inject_error()?;
-            handle.access_directory(|directory| directory.cached = Some(bytes)).await?;
+            handle.access_directory(|directory| (directory.cached, directory.is_replaced) = (Some(bytes), true)).await?;
             handle.sync_file().await
         })
     }

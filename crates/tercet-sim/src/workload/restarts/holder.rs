@@ -27,7 +27,8 @@ impl Pool {
     pub fn add_holder(&self, holder: Arc<Holder>) {
         let Application { plan, environment, .. } = &*holder.application;
         if environment.elapsed() < plan.load_end {
-            let (index, mut holders) = (holder.application.random().draw_integer(0..=MAX_POOL_LENGTH), self.0.lock());
+            let index = holder.application.random().draw_integer(0..=MAX_POOL_LENGTH);
+            let mut holders = self.0.lock();
             match holders.len() > MAX_POOL_LENGTH {
                 true => holders[index] = holder,
                 false => holders.push(holder),
