@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result, bail};
 use data_encoding::BASE64;
-use tercet::{CallError, Node, Reference, RejectReason, Value};
+use tercet::{
+    CallError, InterfaceDescription, Node, Reference, ReferenceState, RejectReason, Remote, UnknownReason, Value,
+};
 
 use crate::exit::Failure;
 use crate::json;
@@ -47,7 +49,7 @@ pub async fn check_argument_names(target: &Reference, method: &str, arguments: &
         Value::Map(entries) if !entries.is_empty() => entries,
         _ => return Ok(()),
     };
-    let interface = match target.describe().await {
+    let interface = match describe_object(target).await {
         Err(CallError::NotExecuted(RejectReason::NotGranted { .. } | RejectReason::Refused(_))) => return Ok(()),
         result => result.context("cannot describe the object").context(Failure::NotExecuted)?,
     };
@@ -65,6 +67,18 @@ pub async fn check_argument_names(target: &Reference, method: &str, arguments: &
         }
     }
     Ok(())
+}
+
+/// A description has no effects, so it is requested again if a restart of the host has lost it.
+async fn describe_object(target: &Reference) -> Result<InterfaceDescription, CallError> {
+    loop {
+        match target.describe().await {
+            Err(CallError::OutcomeUnknown(UnknownReason::SessionEnded(_))) => {}
+            Err(CallError::OutcomeUnknown(UnknownReason::PortClosed(_)))
+                if target.state() == ReferenceState::Restoring => {}
+            result => return result,
+        }
+    }
 }
 
 /// Replaces the tagged values of a message in place.

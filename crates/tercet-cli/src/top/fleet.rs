@@ -139,7 +139,7 @@ fn find_median(mut values: Vec<u64>) -> u64 {
 }
 
 impl Row<'_> {
-    const COLUMNS: [Column<Self>; 16] = [
+    const COLUMNS: [Column<Self>; 17] = [
         ("<NODE", |row| format!("{:.8}", row.node_id)),
         ("<NAME", |row| format_name(row.name, row.node_id)),
         ("<STATE", |row| row.get_state().to_owned()),
@@ -150,6 +150,7 @@ impl Row<'_> {
         ("LOSS%", |row| format_percent(row.loss_per_mille)),
         ("SUSPECT", |row| format!("{}/{}", row.suspecting_count, row.observer_count)),
         ("QUEUED", |row| format_rate(row.statistics.map(|statistics| statistics.queued_transfer_count as u64))),
+        ("RESTORING", |row| format_rate(row.statistics.map(|statistics| statistics.restoring_reference_count as u64))),
         ("CALLS/s", |row| format_rate(row.calls_per_s)),
         ("BUFFER", |row| row.statistics.map_or("-".into(), |_| format_quantity(row.get_value(SortKey::Buffered)))),
         ("IN/s", |row| format_rate(row.bytes_received_per_s)),

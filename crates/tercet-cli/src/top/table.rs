@@ -78,6 +78,10 @@ impl<'a> Table<'a> {
                 counters.certificates_issued,
             ),
             format!(
+                "Restarts: {} references restoring; as a host: {} restored, {} refused",
+                self.statistics.restoring_reference_count, counters.tokens_accepted, counters.tokens_refused,
+            ),
+            format!(
                 "Link:     {} bytes/s in, {} out; {}B and {}B in flight; {} transfers and {} connections queued",
                 format_rate(self.bytes_received_per_s),
                 format_rate(self.bytes_sent_per_s),

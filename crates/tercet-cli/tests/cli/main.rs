@@ -7,4 +7,5 @@ mod fleet;
 mod messages;
 mod monitor;
 mod offline;
+mod restart;
 mod stream;

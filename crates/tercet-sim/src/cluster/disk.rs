@@ -37,7 +37,11 @@ impl Disk {
 
     pub fn copy_directory(&mut self, source: &Path, target: &Path) {
         let cached = self.directories.get(source).and_then(|directory| directory.cached.clone());
-        self.directories.entry(target.into()).or_insert(Directory { durable: cached.clone(), cached, ..Directory::default() });
+        self.directories.entry(target.into()).or_insert(Directory {
+            durable: cached.clone(),
+            cached,
+            ..Directory::default()
+        });
     }
 
     pub fn is_locked_by(&self, process: NodeName) -> bool {
@@ -104,7 +108,10 @@ impl Handle {
 
     async fn sync_file(&self) -> io::Result<()> {
         self.inject_error()?;
-        self.access_directory(|directory| (directory.durable, directory.is_replaced) = (directory.cached.clone(), false)).await
+        self.access_directory(|directory| {
+            (directory.durable, directory.is_replaced) = (directory.cached.clone(), false)
+        })
+        .await
     }
 }
 
@@ -138,7 +145,9 @@ impl StateDirectory for OpenDirectory {
         let handle = self.0.clone();
         Box::pin(async move {
             handle.inject_error()?;
-            handle.access_directory(|directory| (directory.cached, directory.is_replaced) = (Some(bytes), true)).await?;
+            handle
+                .access_directory(|directory| (directory.cached, directory.is_replaced) = (Some(bytes), true))
+                .await?;
             handle.sync_file().await
         })
     }
