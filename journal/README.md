@@ -34,8 +34,11 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Conclusion |
 |---|---|
+| [link-of-a-group](decisions/blobs/link-of-a-group.md) | Transfers between groups have their own windows, four gateways announce their imports to one another, and other members leave the host alone. A machine's link then carries 1.08 copies instead of 1.79, and the median falls from 2.05 to 1.17 times one copy's time. |
 | [mesh](decisions/blobs/mesh.md) | A random mesh in which each source offers about eight transfers at a time gives 32 to 48 recipients a median of 1.15 to 1.2 times one copy's time, where the headers alone cost 1.07. With 192 recipients on one machine the CPU is the limit, and a third of it goes to the transfer scheduler's small grants. |
 | [one-recipient](decisions/blobs/one-recipient.md) | A resumed fetch verifies its partial file instead of trusting a record of it, and a source verifies every range that it sends. One recipient gets 10 to 13 Gbit/s, more than a stream, but half of the aim, because a session has one connection. |
+| [timeouts-and-restarts](decisions/blobs/timeouts-and-restarts.md) | A handler can report progress, which restarts its call's timeout at both ends, and a fetch does so by itself. A persistent blob is an ordinary persistent object; its fetch opens it again, and a tree file spares the loader the hashing. |
+| [trees-against-mesh](decisions/blobs/trees-against-mesh.md) | The mesh stays. On healthy workers its median is 1.23 to 1.25 times one copy's time, and that of the trees 1.44 to 1.49 even with their repair switched off. With slow, dying, paused or lying workers the mesh stays at 1.25 to 1.34, and the trees' repair collapsed. |
 
 ### handoffs
 
@@ -180,6 +183,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Symptom |
 |---|---|
+| [directed-cases-of-python-and-the-command](bugs/blobs/directed-cases-of-python-and-the-command.md) | Directed cases of blobs in Python and the command |
 | [first-review](bugs/blobs/first-review.md) | A save committed another fetch's file, and a hash gave access to an interrupted upload |
 
 ### call-state

@@ -1,6 +1,6 @@
 //! The fetch of one blob.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use tokio::io::AsyncReadExt;
 use tokio::time::Instant;
 
 use crate::content::{Content, create_tree_storage};
+use crate::error::add_path;
 use crate::layout::{Layout, MAX_BLOB_BYTES};
 use crate::mesh::{Member, download_pieces};
 use crate::origin::{Origin, RECONNECT_DELAY};
@@ -135,10 +136,11 @@ impl Fetch {
         let path = path.as_ref();
         let (description, host) = match self.open(MAX_BLOB_BYTES).await? {
             (description, Body::Inline(bytes)) => {
-                return Ok(ByteStream::from(bytes)
-                    .save_with_sync(path, true, self.is_replaced)
-                    .await
-                    .map(|_| description)?);
+                let result = ByteStream::from(bytes).save_with_sync(path, true, self.is_replaced).await;
+                // The other errors name the path already.
+                let name_file =
+                    |error: io::Error| if error.raw_os_error().is_some() { add_path(error, path) } else { error };
+                return Ok(result.map(|_| description).map_err(name_file)?);
             }
             (description, Body::Pieces(blob, source)) => (description, (blob, source)),
         };
@@ -348,7 +350,7 @@ async fn report_during<T>(reporter: Option<&ProgressReporter>, work: impl Future
 }
 
 /// A drop prevents the write, or waits for it.
-async fn write_inline(storage: Arc<dyn Storage>, bytes: Bytes) -> std::io::Result<()> {
+async fn write_inline(storage: Arc<dyn Storage>, bytes: Bytes) -> io::Result<()> {
     let storage = Arc::new(Mutex::new(Some(storage)));
     let _guard = scopeguard::guard(storage.clone(), |storage| drop(storage.lock().take()));
     run_blocking(move || storage.lock().as_ref().map_or(Ok(()), |storage| storage.write_at(0, &bytes))).await

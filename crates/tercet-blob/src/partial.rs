@@ -75,6 +75,10 @@ impl PartialFile {
     pub async fn lock(destination: &Path) -> io::Result<Self> {
         let destination = destination.to_owned();
         let destination = run_blocking(move || StagedFile::resolve_destination(&destination)).await?;
+        // Otherwise only the commit would fail.
+        if destination.as_os_str().as_bytes().ends_with(b"/") {
+            return Err(io::Error::new(ErrorKind::NotADirectory, "the path ends in a slash, so it cannot name a file"));
+        }
         let (mut conflict, mut changed_at) = (Conflict::default(), Instant::now());
         loop {
             let destination = destination.clone();

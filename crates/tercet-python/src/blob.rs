@@ -71,9 +71,12 @@ impl BlobConfig {
     }
 }
 
-/// Hosts `source`, which is a path or `bytes`.
-pub fn host_blob(blobs: Blobs, source: &Bound<'_, PyAny>) -> PyResult<Operation> {
-    let host = if let Ok(data) = source.cast::<PyBytes>() {
+/// Hosts `source`, which is a path or `bytes`. Only a path can have a `tree_path`.
+pub fn host_blob(blobs: Blobs, source: &Bound<'_, PyAny>, tree_path: Option<&Bound<'_, PyAny>>) -> PyResult<Operation> {
+    let host = if let Some(tree_path) = tree_path {
+        let (path, tree_path) = (make_absolute(extract_path(source)?)?, make_absolute(extract_path(tree_path)?)?);
+        async move { blobs.host_file_with_tree(path, tree_path).await }.boxed()
+    } else if let Ok(data) = source.cast::<PyBytes>() {
         let data = data.as_bytes().to_vec();
         async move { blobs.host_bytes(data).await }.boxed()
     } else {

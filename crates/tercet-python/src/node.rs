@@ -175,8 +175,8 @@ impl NativeNode {
         Ok(ReceivedValue::from_data(&self.inner.get()?.statistics()))
     }
 
-    fn host_blob(&self, source: &Bound<'_, PyAny>) -> PyResult<Operation> {
-        host_blob(self.blobs.get()?.clone(), source)
+    fn host_blob(&self, source: &Bound<'_, PyAny>, tree_path: Option<&Bound<'_, PyAny>>) -> PyResult<Operation> {
+        host_blob(self.blobs.get()?.clone(), source, tree_path)
     }
 
     fn fetch_blob(

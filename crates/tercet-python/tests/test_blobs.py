@@ -276,3 +276,11 @@ async def test_progress_of_a_fetch_restarts_the_timeout_of_its_handler(host: ter
     async with tercet.Node(config={"call_timeout": "1s"}) as caller:
         worker = await caller.connect(host.publish("worker", host.host(Worker())))
         assert await worker.install(toolchain=await caller.host_blob(LARGE_CONTENT)) == len(LARGE_CONTENT)
+
+
+async def test_host_a_buffer_or_a_file_with_a_tree(host: tercet.Node, tmp_path: Path) -> None:
+    (tmp_path / "content").write_bytes(LARGE_CONTENT)
+    blobs = [await host.host_blob(source) for source in (bytearray(LARGE_CONTENT), memoryview(LARGE_CONTENT))]
+    blobs += [await host.host_blob(tmp_path / "content", tree_path=tmp_path / "tree") for _ in range(2)]
+    assert [await host.fetch_blob(blob).read_all() == LARGE_CONTENT for blob in blobs] == [True] * 4
+    assert (tmp_path / "tree").stat().st_size > 0

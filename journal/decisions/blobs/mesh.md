@@ -5,7 +5,7 @@ to 1.2 times one copy's time, where the headers alone cost 1.07. With 192 recipi
 it goes to the transfer scheduler's small grants.
 
 Recipients have to upload as much as they download, so every idle moment of a link is lost for good. Stripes down interior-disjoint
-trees were not built: they need each node's rate to place it, and every fault moves a subtree. They remain to be compared. Only
+trees [were slower](trees-against-mesh.md), and the gateways [have changed since](link-of-a-group.md). Only
 `crates/tercet-blob/src/mesh/` and the messages of `Source` and `Membership` know the topology.
 
 ## Choices that were made by argument

@@ -212,3 +212,11 @@ async fn dropped_fetch_writes_nothing_afterwards() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn path_that_ends_in_a_slash_is_refused_before_the_transfer() -> Result<()> {
+    let (node, directory) = (start_node().await?, tempfile::tempdir()?);
+    let result = node.fetch(&node.host_bytes(vec![0; MIB]).await?).save(directory.path().join("new/")).await;
+    assert!(matches!(result, Err(BlobError::Io(_))) && node.statistics().received_bytes == 0, "{result:?}");
+    Ok(())
+}

@@ -136,13 +136,21 @@ class Node:
         """Presents a certificate that names this node. The reference is usable at once; `ready` reports the outcome."""
         return self._node.redeem(certificate)
 
-    def host_blob(self, source: str | os.PathLike[str] | bytes) -> Operation[Reference]:
+    def host_blob(
+        self,
+        source: str | os.PathLike[str] | bytes | bytearray | memoryview,
+        *,
+        tree_path: str | os.PathLike[str] | None = None,
+    ) -> Operation[Reference]:
         """Hashes a regular file or `bytes`, and hosts them as a blob until every reference to it is released.
 
-        The file stays open, so it may be renamed or removed. Dropping the operation stops the hashing.
+        The file stays open, so it may be renamed or removed. Dropping the operation stops the hashing. Its hash
+        tree is kept in the file `tree_path`, if that is given, so that later calls need not hash it again.
         """
         with self._lock_dispatcher():  # The dispatcher keeps the node running, and runs the interceptors.
-            return self._node.host_blob(source)
+            return self._node.host_blob(
+                bytes(source) if isinstance(source, bytearray | memoryview) else source, tree_path
+            )
 
     def fetch_blob(
         self,
