@@ -45,6 +45,10 @@ decide safety. The successor cannot notify holders, since it has stored none. So
 if the host has been silent for 2 s, as a connection pool validates an idle connection. The threshold exceeds the interval of pings to a host
 that has calls, so a busy session never pays it. A call that a gift follows is sent at once, since the wormhole must carry it.
 
+The first version stopped transmitting only at a closed port. Linux limits ICMP errors to about one a second for each destination, except on
+loopback, so between five network namespaces 2.3% of the affected calls were unknown, against 0.3% on loopback. A holder now also withholds
+calls once an acknowledgement is 100 ms and two round trips late, which needs no ICMP.
+
 ## Load on a host that stays down
 
 One holder with one waiting call, on a simulated network, in the second half of each outage. The lease ends at 70 s.

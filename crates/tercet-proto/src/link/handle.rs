@@ -10,7 +10,7 @@ use super::{Link, PeerStatus, Sender, Transport};
 use crate::handshake::Initiator;
 use crate::io::SessionKey;
 use crate::packet::{ChannelId, Segment};
-use crate::timers::PROBE_INTERVAL;
+use crate::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL};
 use crate::transfer::{Direction, Transfers};
 use crate::wire::Wire;
 use crate::{Config, Counters, Features, SessionError, SessionId, Time};
@@ -222,6 +222,14 @@ impl LinkHandle<'_> {
         let link = self.get().filter(|link| !link.recovery.is_ack_deferred);
         link.and_then(Link::unacknowledged_since)
             .is_some_and(|since| self.now() - since >= PROBE_INTERVAL + 2 * self.round_trip())
+    }
+
+    /// Whether no packet has arrived for `INITIAL_TIMEOUT` and two round trips, although an acknowledgement was due.
+    #[inline]
+    pub fn is_acknowledgement_missing(&self) -> bool {
+        let since = self.get().filter(|link| !link.recovery.is_ack_deferred).and_then(Link::unacknowledged_since);
+        since
+            .is_some_and(|since| self.now() - since.max(self.last_arrival()) >= INITIAL_TIMEOUT + 2 * self.round_trip())
     }
 
     /// Counts the unacknowledged bytes of the message channel.

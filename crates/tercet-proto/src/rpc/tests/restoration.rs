@@ -183,6 +183,28 @@ fn lose_no_call_that_follows_a_silence_and_delay_it_by_one_round_trip() {
 }
 
 #[test]
+fn stop_transmitting_to_a_silent_host_soon_after_a_missing_acknowledgement() {
+    for has_restarted in [false, true] {
+        let (mut cluster, reference) = Cluster::new(&Config::default());
+        cluster.isolated = Some(HOST);
+        let calls = Vec::from_iter((0..100).map(|_| {
+            let call = cluster.start_call(reference, OutgoingCall::default());
+            cluster.run_for(SECOND / 100);
+            call
+        }));
+        if has_restarted {
+            cluster.restart_host(&Config::default());
+        }
+        cluster.isolated = None;
+        cluster.run_for(SECOND);
+        cluster.finish_loads();
+        cluster.answer_requests(HOST);
+        let lost_count = calls.into_iter().filter(|&call| cluster.find_outcome(call) != Some(Ok(()))).count();
+        assert_eq!(lost_count, if has_restarted { 11 } else { 0 });
+    }
+}
+
+#[test]
 fn carry_withheld_calls_in_the_wormhole_of_a_gift() {
     let (mut cluster, reference) = Cluster::new(&Config::default());
     cluster.cut = Some([CALLER, HOST]);

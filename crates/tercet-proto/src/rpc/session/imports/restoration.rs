@@ -56,7 +56,7 @@ pub(super) fn withhold_calls(context: &mut Context, id: ReferenceId) -> bool {
     if reference.is_restoring || !may_have_stopped(context) || reference.calls.has_unsent_before_gift() {
         return reference.is_restoring;
     }
-    if context.imports.waiters.is_empty() {
+    if context.imports.waiters.is_empty() && !context.link.is_acknowledgement_missing() {
         let keeps_open = context.imports.issuer.as_ref().is_some_and(|issuer| issuer.keeps_open);
         context.send(&ExportFrame::KeepOpen(keeps_open));
         context.link.request_ping();
@@ -80,7 +80,8 @@ pub(super) fn release_withheld_calls(context: &mut Context) {
 }
 
 fn may_have_stopped(context: &Context) -> bool {
-    context.link.last_arrival() + MAX_TRUSTED_SILENCE <= context.now() || context.link.is_suspect()
+    let link = &context.link;
+    link.last_arrival() + MAX_TRUSTED_SILENCE <= context.now() || link.is_acknowledgement_missing() || link.is_suspect()
 }
 
 /// Lets the references continue whose host has answered after its port was reported closed.
