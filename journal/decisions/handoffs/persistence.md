@@ -49,6 +49,12 @@ The first version stopped transmitting only at a closed port. Linux limits ICMP 
 loopback, so between five network namespaces 2.3% of the affected calls were unknown, against 0.3% on loopback. A holder now also withholds
 calls once an acknowledgement is 100 ms and two round trips late, which needs no ICMP.
 
+## A successor at another address
+
+A replaced container gets a new IP address, so no ping of the old session reaches it, and holders would wait for the lease of 70 s. Dialling at
+each suspicion would send an overloaded host a handshake from every holder. A suspect session whose host has a name therefore starts a restoration that
+excludes the address it pings: until the name changes, an attempt is one DNS query and no packet. A successor that accepts the credential ends the old session.
+
 ## Load on a host that stays down
 
 One holder with one waiting call, on a simulated network, in the second half of each outage. The lease ends at 70 s.

@@ -67,6 +67,8 @@ pub(crate) struct Candidates {
     pub dials_start_at: Time,
     /// Present if the host has started another session, and may be behind NAT.
     pub dial_back: Option<Box<DialBack>>,
+    /// The host is known to be silent there. Set it before the first address starts.
+    pub excluded_address: Option<Box<SocketAddr>>,
 }
 
 struct Candidate {
@@ -95,6 +97,7 @@ impl Candidates {
             fallback_delay,
             dials_start_at: context.now,
             dial_back: None,
+            excluded_address: None,
         }
     }
 
@@ -161,7 +164,9 @@ impl Candidates {
 
     fn add_candidate(&mut self, context: &mut Context, address: SocketAddr) {
         let (address, config, table) = (address::canonicalize(address), context.config, &mut context.shared.addresses);
-        let is_usable = self.resolved.len() < MAX_ADDRESSES && config.allows_dialing(address);
+        let is_usable = self.resolved.len() < MAX_ADDRESSES
+            && config.allows_dialing(address)
+            && self.excluded_address.as_deref() != Some(&address);
         if !is_usable || !table.users.insert((address, self.id)) {
             return;
         }

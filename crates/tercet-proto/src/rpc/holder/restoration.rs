@@ -1,6 +1,7 @@
 //! The references and revokers that wait for the next incarnation of their host.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,15 +76,24 @@ pub(in crate::rpc) struct Restoration {
     pub references: Vec<ReferenceId>,
     /// Each holds a handle, and is still bound to its ended session.
     pub revokers: Vec<(RevokerId, SessionKey)>,
+    /// Live sessions whose host may have restarted at another address of its name, with the addresses that they ping.
+    pub suspect_sessions: Vec<(SessionKey, SocketAddr)>,
     /// The quota of the ended session.
     pub quota: Option<Quota>,
     /// Why that session ended.
     cause: ReferenceError,
     /// The start of the outage.
     started_at: Time,
+    /// Only its latest timer starts an attempt.
+    timer_number: u64,
 }
 
 impl Restoration {
+    /// Whether nothing has left its session yet.
+    pub fn is_speculative(&self) -> bool {
+        self.references.is_empty() && self.revokers.is_empty()
+    }
+
     pub fn prepare_dial(&self, now: Time) -> (Dial, Credential) {
         let HostCredential { generation, addresses, identifier, key, .. } = &*self.credential;
         let (identifier, expected_delay) = (identifier.clone(), Duration::ZERO);
@@ -136,7 +146,7 @@ impl Tables {
         Some(token.credential.create_timeout_error(self.config.handoff_timeout))
     }
 
-    /// Returns the restoration of what the host of `credential` has issued, and starts it after `delay` if it is new.
+    /// Returns the restoration of what the host of `credential` has issued, and starts it after `delay` unless something waits for it.
     pub fn open_restoration(
         &mut self,
         credential: &Arc<HostCredential>,
@@ -144,24 +154,23 @@ impl Tables {
         quota: Option<&Quota>,
         delay: Duration,
     ) -> &mut Restoration {
-        if !self.restorations.entries.contains_key(&credential.generation) {
-            self.schedule_attempt(credential.generation, self.now + delay);
-        }
         let restoration = self.restorations.entries.entry(credential.generation).or_insert_with(|| {
-            let (references, revokers) = Default::default();
+            let (references, revokers, suspect_sessions, started_at, timer_number) = Default::default();
             let (credential, quota, cause) = (credential.clone(), quota.cloned(), cause.clone());
-            let started_at = match cause {
-                ReferenceError::Session(SessionError::LeaseExpired { lease_duration, .. }) => {
-                    self.now.saturating_sub(lease_duration)
-                }
-                _ => self.now,
-            };
-            Restoration { credential, references, revokers, quota, cause, started_at }
+            Restoration { credential, references, revokers, suspect_sessions, quota, cause, started_at, timer_number }
         });
         if restoration.credential.expiry < credential.expiry {
             restoration.credential = credential.clone();
         }
-        restoration
+        if restoration.is_speculative() {
+            let silence = match *cause {
+                ReferenceError::Session(SessionError::LeaseExpired { lease_duration, .. }) => lease_duration,
+                _ => Duration::ZERO,
+            };
+            (restoration.cause, restoration.started_at) = (cause.clone(), self.now.saturating_sub(silence));
+            self.schedule_attempt(credential.generation, self.now + delay);
+        }
+        self.restorations.entries.get_mut(&credential.generation).expect("it was just inserted")
     }
 
     /// Forgets what the application has released. Returns whether anything still waits.
@@ -169,7 +178,7 @@ impl Tables {
         let Some(restoration) = self.restorations.entries.get_mut(&generation) else { return false };
         restoration.references.retain(|&id| self.references.get(id).is_some_and(Reference::is_confirmed));
         let unused = restoration.revokers.extract_if(.., |(id, _)| self.revokers.is_abandoned(*id)).collect::<Vec<_>>();
-        let is_needed = restoration.references.len() + restoration.revokers.len() > 0;
+        let is_needed = !restoration.is_speculative() || !restoration.suspect_sessions.is_empty();
         unused.into_iter().for_each(|(id, _)| self.release_revoker(id));
         if !is_needed {
             self.restorations.entries.remove(&generation);
@@ -190,14 +199,17 @@ impl Tables {
     }
 
     fn schedule_attempt(&mut self, generation: HostGeneration, due_at: Time) {
-        let Restorations { waiting, timer_count, .. } = &mut self.restorations;
+        let Restorations { entries, waiting, timer_count, .. } = &mut self.restorations;
         *timer_count += 1;
+        entries.entry(generation).and_modify(|restoration| restoration.timer_number = *timer_count);
         waiting.insert(*timer_count, generation);
         self.holder_timers.arm(&mut Timer::default(), HolderTimer::Restoration(*timer_count), due_at);
     }
 
     pub fn handle_restoration_timeout(&mut self, number: u64) {
-        if let Some(generation) = self.restorations.waiting.remove(&number) {
+        let is_latest =
+            |generation: &_| self.restorations.entries.get(generation).is_some_and(|own| own.timer_number == number);
+        if let Some(generation) = self.restorations.waiting.remove(&number).filter(is_latest) {
             self.outbox.push(Task::AttemptRestoration(Box::new(generation)));
         }
     }

@@ -66,8 +66,14 @@ pub(in crate::rpc) enum ImportMessage {
     RemovePlaceholder(PlaceholderNumber),
     RequestResolve(PlaceholderNumber),
     ReleaseRevoker(RevokerId),
-    SendRevocation { revoker: RevokerId, last_expiry: Time, serials: RevokedSerials },
+    SendRevocation {
+        revoker: RevokerId,
+        last_expiry: Time,
+        serials: RevokedSerials,
+    },
     ReportHostFailure(NodeId),
+    /// The peer's successor has answered in another session.
+    EndObsoleteSession,
 }
 
 pub(in crate::rpc) enum ExportMessage {

@@ -1,18 +1,24 @@
 //! Finds or starts a session with the successor of a host's process.
 
 use super::{Partition, routing};
-use crate::rpc::holder::HostGeneration;
+use crate::rpc::holder::{Dial, HostGeneration, Origin};
 use crate::rpc::session::imports;
 
 #[cold]
 pub(super) fn attempt_restoration(partition: &mut Partition, generation: HostGeneration) {
+    if let Some(restoration) = partition.tables.restorations.entries.get_mut(&generation) {
+        let is_suspect = |key| partition.sessions.get(key).is_some_and(|session| session.link.is_suspect());
+        restoration.suspect_sessions.retain(|&(key, _)| is_suspect(key));
+    }
     if !partition.tables.prune_restoration(generation) {
         return;
     }
     // Only the initiator of an idle session closes it promptly.
     let successor = partition.sessions.find_live(generation.host).find(|(_, session)| {
+        let has_accepted =
+            |dial: &Dial| dial.origin == Origin::Restoration(generation) && session.peer.info().is_some();
         let is_successor = session.peer.get_credential().is_some_and(|own| own.generation.succeeds(generation));
-        is_successor && session.peer.dial.is_some() && !session.link.is_suspect()
+        session.peer.dial.as_ref().is_some_and(|dial| is_successor || has_accepted(dial)) && !session.link.is_suspect()
     });
     if let Some(key) = successor.map(|(key, _)| key) {
         partition.update_context(key, |context| imports::restore_imports(context, generation));
@@ -21,9 +27,16 @@ pub(super) fn attempt_restoration(partition: &mut Partition, generation: HostGen
     let restoration = &partition.tables.restorations.entries[&generation];
     let is_expired = restoration.credential.expiry <= partition.tables.now;
     let quota = restoration.quota.clone().unwrap_or_else(|| partition.tables.node.quota.clone());
+    // A host that is only slow must get no handshake.
+    let silent_address =
+        restoration.suspect_sessions.first().filter(|_| restoration.is_speculative()).map(|own| own.1.into());
     let dial = restoration.prepare_dial(partition.tables.now);
     match (!is_expired).then(|| routing::dial_host(partition, generation.host, &quota, dial)) {
-        Some(Ok(key)) => _ = partition.update_link(key, |link| link.advance_handshake()),
+        Some(Ok(key)) => {
+            _ = partition.update_link(key, |link| {
+                link.update_initiator(|initiator, _| initiator.candidates.excluded_address = silent_address)
+            })
+        }
         _ => partition.tables.retry_restoration(generation, |delay| delay),
     }
 }

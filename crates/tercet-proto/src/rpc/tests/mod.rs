@@ -65,6 +65,8 @@ struct Network {
     reads_errors: bool,
     now: Time,
     dial_counts: [usize; 3],
+    /// The endpoint to which every name resolves.
+    named_endpoint: Option<usize>,
 }
 
 const CALLER: usize = 0;
@@ -97,6 +99,7 @@ impl Network {
             reads_errors: true,
             now: Time::ZERO,
             dial_counts: [0; 3],
+            named_endpoint: None,
         }
     }
 
@@ -163,6 +166,9 @@ impl Network {
         }
         while let Some(event) = self.endpoints[index].poll_io_event() {
             self.dial_counts[index] += 1;
+            if let (&IoEvent::Resolve { session, .. }, Some(named)) = (&event, self.named_endpoint) {
+                self.endpoints[index].handle_resolved(session, vec![create_address(named)]);
+            }
             if let IoEvent::Connect { connection, address } = event
                 && self.rejected.map(create_address) == Some(address)
             {

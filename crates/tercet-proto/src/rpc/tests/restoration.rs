@@ -124,6 +124,34 @@ fn find_a_restarted_host_quickly_and_send_it_little_while_it_is_down() {
 }
 
 #[test]
+fn follow_a_name_to_the_successor_and_send_no_handshake_to_a_host_that_is_only_silent() {
+    let (mut cluster, unnamed) = Cluster::new(&Config::default());
+    cluster.endpoints[CALLER].reference(unnamed).release();
+    cluster.named_endpoint = Some(HOST);
+    let uri = Uri::new(&NodeKey::from_bytes([HOST as u8; 32]), "object", ["host.test:1".parse().unwrap()]);
+    let reference = cluster.endpoints[CALLER].connect(&uri);
+    cluster.run_for(SECOND * 5 / 2);
+    cluster.unreachable = Some(CALLER);
+    let call = cluster.start_call(reference, OutgoingCall::default());
+    cluster.run_for(5 * SECOND);
+    let Counters { packets_dropped, tickets_rejected, .. } = cluster.endpoints[HOST].statistics().counters;
+    assert_eq!(
+        (packets_dropped, tickets_rejected, cluster.get_state(CALLER, reference)),
+        (0, 0, ReferenceState::Suspect)
+    );
+
+    cluster.restart_host(&Config::default());
+    cluster.endpoints.swap(HOST, CALLEE);
+    (cluster.named_endpoint, cluster.isolated, cluster.unreachable) = (Some(CALLEE), Some(HOST), None);
+    cluster.run_for(SECOND * 2 / 3);
+    let object = cluster.endpoints[CALLEE].create_persistent_object(Default::default(), 1.into()).unwrap().1;
+    let Some(Event::RestoreRequested(request)) = cluster.events[CALLEE].pop() else { panic!("expected a restoration") };
+    cluster.endpoints[CALLEE].finish_restoration(*request, Ok(object));
+    cluster.answer_requests(CALLEE);
+    assert_eq!((cluster.find_outcome(call), cluster.endpoints[CALLEE].session_count()), (Some(Ok(())), 1));
+}
+
+#[test]
 fn repeat_a_restoration_slowly_while_the_successor_has_no_room() {
     let (mut cluster, reference) = Cluster::new(&Config::default());
     cluster.restart_host(&Config { max_sessions: 1, ..Config::default() });

@@ -146,6 +146,7 @@ pub(in crate::rpc) fn handle_message(context: &mut Context, message: ImportMessa
             context.send(&ExportFrame::Revoke { revoker, last_expiry, serials });
             context.peer.require_delivery(&context.link);
         }
+        ImportMessage::EndObsoleteSession => context.link.fail(SessionError::Reset),
         ImportMessage::ReportHostFailure(host) => _ = context.send(&ExportFrame::HostFailed(host)),
     }
 }
@@ -203,6 +204,7 @@ fn update_suspicion(context: &mut Context) {
         if context.imports.is_suspect {
             // The name in a URI may lead to another process by now.
             repeat_presentations(context, |is_lookup, _| is_lookup);
+            restoration::watch_host_name(context);
         } else if !context.peer.is_ended() {
             restoration::resume_references(context);
         }

@@ -11,7 +11,7 @@ use crate::rpc::partition::{ImportMessage, Phase, Task};
 use crate::rpc::persistence::MAX_TOKEN_BYTES;
 use crate::timers::{PROBE_INTERVAL, scale};
 use crate::wire::Wire;
-use crate::{ReferenceError, ReferenceId, SessionError, Time};
+use crate::{Address, ReferenceError, ReferenceId, SessionError, Time};
 
 /// After this silence, a call first waits for a round trip, since its host may have restarted
 /// (`journal/decisions/handoffs/persistence.md`). A host that has calls is never silent for as long.
@@ -93,6 +93,25 @@ pub(super) fn resume_references(context: &mut Context) {
     }
 }
 
+/// Looks for the successor of a suspect host at the other addresses of its name, since no ping would reach that.
+#[cold]
+pub(super) fn watch_host_name(context: &mut Context) -> Option<()> {
+    let has_name =
+        |own: &&Arc<HostCredential>| own.addresses.iter().any(|address| matches!(address, Address::Name { .. }));
+    let (credential, address) = (context.peer.get_credential().filter(has_name)?, context.link.get_dialed_address()?);
+    let has_revokers = context.imports.issuer.as_ref().is_some_and(|issuer| !issuer.revokers.is_empty());
+    if has_revokers || context.imports.entries.values().any(|&id| context.tables.references[id].is_restorable()) {
+        let cause = ReferenceError::Session(SessionError::Reset);
+        let sessions = &mut context
+            .tables
+            .open_restoration(credential, &cause, context.peer.quota(), Duration::ZERO)
+            .suspect_sessions;
+        sessions.retain(|&(key, _)| key != context.link.key());
+        sessions.push((context.link.key(), address));
+    }
+    Some(())
+}
+
 /// Takes the restorable references and the revokers out of a session that has ended with `error`.
 pub(super) fn suspend_imports(context: &mut Context, error: &ReferenceError) {
     use SessionError::{Idle, LeaseExpired, Limit, Reset, Shutdown};
@@ -134,6 +153,9 @@ pub(super) fn suspend_imports(context: &mut Context, error: &ReferenceError) {
 pub(in crate::rpc) fn restore_imports(context: &mut Context, generation: HostGeneration) {
     let Some(restoration) = context.tables.restorations.entries.remove(&generation) else { return };
     context.peer.extras.credential.get_or_insert(restoration.credential);
+    for (session, _) in restoration.suspect_sessions {
+        context.tables.outbox.push(Task::Import(session, ImportMessage::EndObsoleteSession));
+    }
     for id in restoration.references {
         let held = context.tables.references.get(id).filter(|held| held.is_confirmed());
         let Some(token) = held.and_then(|held| held.token.as_ref()).map(|token| token.bytes.clone()) else { continue };
