@@ -122,6 +122,14 @@ impl Shared {
         self.state.yield_to_waiters(&mut guard.state);
     }
 
+    /// Does the work that other threads have queued, and lets them use the state between its steps.
+    #[inline]
+    pub(crate) fn run_queued_steps(&self, guard: &mut StateGuard<'_>) {
+        while self.runtime.thread_count > 1 && guard.endpoint.run_step() {
+            self.yield_lock(guard);
+        }
+    }
+
     /// Runs `log` so that its lines name this node, and a blocked subscriber does not block the caller for long.
     pub(crate) fn write_log(&self, log: impl FnOnce()) {
         let _deferral = self.defer_logs();

@@ -38,6 +38,7 @@ pub(super) fn receive_batch<'a>(
             state
         });
         shared.yield_lock(state);
+        shared.run_queued_steps(state);
         let is_admitted = state.handlers.overload.admit_datagram(source, contents, age, now);
         let arrival = Arrival { source, local_ip, time: now.saturating_sub(age) };
         progress.last_arrival = Some(arrival.time);

@@ -190,6 +190,7 @@ impl Dispatcher {
 
     #[inline]
     fn collect_events(&mut self, state: &mut StateGuard<'_>, poll_event: impl Fn(&mut Endpoint) -> Option<Event>) {
+        self.node.shared().run_queued_steps(state);
         while let Some(event) = poll_event(&mut state.endpoint) {
             self.yield_count = match &event {
                 Event::CallEnded { result: Ok(message), .. } if !message.references.is_empty() => REFERENCE_YIELD_COUNT,
@@ -198,6 +199,7 @@ impl Dispatcher {
             };
             self.notifications.extend(convert_event(state, event));
             self.node.shared().yield_lock(state);
+            self.node.shared().run_queued_steps(state);
         }
     }
 

@@ -134,6 +134,13 @@ impl Endpoint {
         self.0.sessions.has_runnable()
     }
 
+    /// Does one step of the work with which every poll begins, such as sending the calls of one reference. Returns false
+    /// if there was none. A driver that shares the endpoint can let other threads use it between the steps.
+    #[inline]
+    pub fn run_step(&mut self) -> bool {
+        self.0.run_next_task()
+    }
+
     /// Returns the next event for the application.
     pub fn poll_event(&mut self) -> Option<Event> {
         loop {

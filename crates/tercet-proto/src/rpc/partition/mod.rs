@@ -98,6 +98,12 @@ impl Partition {
         }
     }
 
+    /// Returns false if no effect was queued.
+    #[inline]
+    pub fn run_next_task(&mut self) -> bool {
+        self.tables.outbox.poll_task().map(|task| self.run_task(task)).is_some()
+    }
+
     /// Whether a poll would do or return anything.
     pub fn is_pending(&self) -> bool {
         self.transport.has_inputs() || self.tables.outbox.is_pending() || self.tables.streams.has_ready()
