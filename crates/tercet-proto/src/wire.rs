@@ -178,20 +178,12 @@ impl Wire<'_> for u8 {
 impl Wire<'_> for u64 {
     #[inline(never)]
     fn encode(&self, output: &mut Vec<u8>) {
-        const MAX_BYTES: usize = 10;
-        let (mut value, start) = (*self, output.len());
-        if value < 0x80 {
-            return output.push(value as u8);
-        }
-        // One check of the capacity is faster than one for each byte.
-        output.extend_from_slice(&[0; MAX_BYTES]);
-        let (bytes, mut index) = (&mut output[start..], 0);
+        let mut value = *self;
         while value >= 0x80 {
-            bytes[index] = value as u8 | 0x80;
-            (value, index) = (value >> 7, index + 1);
+            output.push(value as u8 | 0x80);
+            value >>= 7;
         }
-        bytes[index] = value as u8;
-        output.truncate(start + index + 1);
+        output.push(value as u8);
     }
 
     #[inline]
