@@ -1,21 +1,16 @@
 //! The unanswered calls of one reference, in order.
 
-use std::collections::VecDeque;
-
 use super::call::Call;
+use super::call_entries::{CallEntries, SpareLists};
 use super::truncation::Truncation;
 use crate::rpc::ids::{DependencyRelease, Fence, Position};
-use crate::rpc::spare::SpareBuffers;
 use crate::{CallId, MethodName, Time};
-
-type Entry = (Position, CallId);
-pub(super) type SpareLists = SpareBuffers<VecDeque<Entry>>;
 
 /// A position without an entry belongs to a call that was answered or dropped.
 #[derive(Default)]
 pub(in crate::rpc) struct CallList {
     /// The first `sent_count` were sent.
-    entries: VecDeque<Entry>,
+    entries: CallEntries,
     sent_count: usize,
     pub(super) byte_count: usize,
     pub next_position: Position,
@@ -44,11 +39,7 @@ pub(in crate::rpc) struct CallList {
 impl CallList {
     #[inline]
     pub(super) fn push(&mut self, spare: &mut SpareLists, id: CallId, charge: usize) {
-        if self.entries.capacity() == 0 {
-            self.entries = spare.take_buffer();
-            self.entries.clear();
-        }
-        self.entries.push_back((self.next_position, id));
+        self.entries.push(spare, (self.next_position, id));
         self.next_position = self.next_position.next();
         self.byte_count += charge;
         self.required_count += 1;
@@ -58,18 +49,13 @@ impl CallList {
     #[inline]
     pub(super) fn remove(&mut self, spare: &mut SpareLists, call: &Call) {
         let Some(index) = self.find_index(call.position) else { return };
-        self.entries.remove(index);
+        self.entries.remove(spare, index);
         match index < self.sent_count {
             true => self.sent_count -= 1,
             false => self.gap_end = self.gap_end.max(call.position.next()),
         }
         self.byte_count -= call.charge;
         self.required_count -= usize::from(call.terms.get_dependency_release() == DependencyRelease::NONE);
-        // A giver holds many references that it rarely calls.
-        if self.entries.is_empty() {
-            let capacity = self.entries.capacity();
-            spare.reclaim_buffer(&mut self.entries, capacity);
-        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -77,11 +63,11 @@ impl CallList {
     }
 
     pub fn sent(&self) -> impl DoubleEndedIterator<Item = CallId> {
-        self.entries.range(..self.sent_count).map(|entry| entry.1)
+        self.entries[..self.sent_count].iter().map(|entry| entry.1)
     }
 
     pub fn unsent(&self) -> impl DoubleEndedIterator<Item = CallId> {
-        self.entries.range(self.sent_count..).map(|entry| entry.1)
+        self.entries[self.sent_count..].iter().map(|entry| entry.1)
     }
 
     pub fn first_unsent(&self) -> Option<CallId> {
@@ -150,7 +136,7 @@ impl CallList {
 
     /// Returns the position of the first call without an outcome, or else of the next call.
     pub fn find_first_pending(&mut self, is_pending: impl Fn(CallId) -> bool) -> Position {
-        let mut entries = self.entries.range(self.entries.partition_point(|entry| entry.0 < self.first_pending)..);
+        let mut entries = self.entries[self.entries.partition_point(|entry| entry.0 < self.first_pending)..].iter();
         self.first_pending = entries.find(|entry| is_pending(entry.1)).map_or(self.next_position, |entry| entry.0);
         self.first_pending
     }
@@ -178,7 +164,7 @@ impl CallList {
     }
 
     fn find_index(&self, position: Position) -> Option<usize> {
-        if self.entries.front()?.0 == position {
+        if self.entries.first()?.0 == position {
             return Some(0);
         }
         self.entries.binary_search_by_key(&position, |entry| entry.0).ok()

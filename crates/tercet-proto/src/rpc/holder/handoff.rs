@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::new_timers::compute_first_check;
 use super::{Capability, HeldGroup, HolderTimer, Reference, Speculation, State};
 use crate::io::SessionKey;
 use crate::rpc::certificate::PROMISED_OBJECT_NUMBER;
 use crate::rpc::ids::Route;
 use crate::rpc::partition::{ImportMessage, SessionMessage, Tables, Task};
 use crate::time::Timer;
-use crate::timers::PROBE_INTERVAL;
 use crate::{Certificate, Event, NodeId, Operation, ReferenceError, ReferenceId, Time};
 
 impl Tables {
@@ -44,9 +44,8 @@ impl Tables {
             let deadline = self.now + self.config.handoff_timeout;
             (reference.state, reference.handoff.deadline) = (State::Waiting, deadline);
             reference.clock.record_start(self.now);
-            // The giver is told of a silent host early, and then probes it.
-            let due_at = deadline.min(self.now + PROBE_INTERVAL);
-            self.holder_timers.arm(&mut reference.timer, HolderTimer::Reference(id), due_at);
+            self.holder_timers.disarm(&mut reference.timer, HolderTimer::Reference(id));
+            self.start_timer(HolderTimer::Reference(id), compute_first_check(&self.config, deadline));
         }
         self.outbox.schedule_reference(id);
     }

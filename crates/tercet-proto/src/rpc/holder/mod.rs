@@ -5,6 +5,7 @@
 
 mod budget;
 mod call;
+mod call_entries;
 mod call_list;
 mod calls;
 mod capability;
@@ -12,6 +13,7 @@ mod credit;
 mod gift;
 mod gift_source;
 mod handoff;
+mod new_timers;
 mod overload_window;
 mod prerequisite;
 mod reference;
@@ -48,7 +50,7 @@ pub(super) enum HolderTimer {
 impl Tables {
     /// These timeouts are promised to the application, so none is left for a later step.
     pub fn handle_holder_timeouts(&mut self) {
-        self.arm_call_timers();
+        self.arm_new_timers();
         while let Some(timer) = self.holder_timers.pop_expired(self.now) {
             match timer {
                 HolderTimer::Reference(id) if self.references[id].is_restoring => self.handle_gift_timeout(id),

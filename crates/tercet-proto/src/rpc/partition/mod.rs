@@ -111,8 +111,8 @@ impl Partition {
 
     pub fn next_deadline(&mut self) -> Option<Time> {
         let deferral = self.tables.bulk_methods.next_deadline(self.transport.outgoing_scheduler());
-        self.tables.arm_call_timers();
-        let timers = [self.tables.holder_timers.next_deadline(), self.tables.timers.next_deadline()];
+        let arm_at = self.tables.arm_new_timers();
+        let timers = [arm_at, self.tables.holder_timers.next_deadline(), self.tables.timers.next_deadline()];
         timers.into_iter().chain([self.transport.next_deadline(), deferral]).flatten().min()
     }
 

@@ -1,5 +1,6 @@
 //! The state of a partition that belongs to no session.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
@@ -32,6 +33,8 @@ pub(in crate::rpc) struct Tables {
     pub restorations: Restorations,
     pub streams: StreamTable,
     pub holder_timers: TimerSet<HolderTimer>,
+    /// The timers that are not in `holder_timers` yet, with the times at which they enter it.
+    pub new_timers: VecDeque<(Time, HolderTimer)>,
     pub timings: TimingTable,
 
     pub timers: TimerSet<TimerKey>,
@@ -71,6 +74,7 @@ impl Tables {
             references: SlotMap::default(),
             budgets: CallBudgets::default(),
             holder_timers: TimerSet::default(),
+            new_timers: VecDeque::new(),
             timings: TimingTable::default(),
             calls: Calls::default(),
             revokers: Revokers::default(),

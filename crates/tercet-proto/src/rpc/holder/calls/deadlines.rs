@@ -13,6 +13,7 @@ use crate::{CallError, CallId, Config, ReferenceId, RejectReason, StreamError, S
 const CHECKS_PER_RETENTION: u32 = 16;
 
 impl Tables {
+    #[inline]
     pub fn arm_call_timers(&mut self) {
         while let Some(id) = self.calls.unarmed.pop() {
             if let Some(call) = self.calls.entries.get_mut(id).filter(|call| call.delivery != Delivery::Ended) {

@@ -13,7 +13,7 @@ pub(in crate::rpc) use self::deadlines::compute_retention;
 pub use self::handle::CallHandle;
 use super::budget::Usage;
 use super::call::{Call, Content, Delivery, ExecutionBound, Outcome};
-use super::call_list::SpareLists;
+use super::call_entries::SpareLists;
 use super::{HolderTimer, State};
 use crate::io::SessionKey;
 use crate::rpc::call_terms::{CallEvent, CallTerms, Transfer};
@@ -31,7 +31,7 @@ pub(in crate::rpc) struct Calls {
     spare_lists: SpareLists,
     /// The open streams and payloads of each call, also after its end.
     channels: BTreeMap<(CallId, u64), Channel>,
-    /// New calls. Their timers are armed after their packets are sent, if they are still waiting.
+    /// Calls whose deadlines have changed. Their timers are armed after their packets are sent, if they are still waiting.
     unarmed: Vec<CallId>,
     pending_count: usize,
     /// The calls with `delays_drain`.
@@ -127,13 +127,14 @@ impl Tables {
             ..=MAX_INLINE_BYTES => Transfer::None,
             _ => Transfer::Payload,
         };
-        let list = &self.references[reference].calls;
+        let (list, terms) =
+            (&self.references[reference].calls, CallTerms::new(timeout, self.config.call_timeout, transfer));
         let id = self.calls.entries.insert(Call {
             reference,
             position: list.next_position,
             peer,
             charge,
-            terms: CallTerms::new(timeout, self.config.call_timeout, transfer),
+            terms,
             content: Some(Content {
                 method,
                 metadata,
@@ -151,7 +152,7 @@ impl Tables {
         self.budgets
             .update(peer, |usage| *usage += Usage { total_bytes: charge, unsent_bytes: charge, detached_count: 0 });
         self.calls.pending_count += 1;
-        self.calls.unarmed.push(id);
+        self.start_timer(HolderTimer::Call(id), self.now + terms.timeout());
         self.outbox.schedule_reference(reference);
         self.outbox.schedule_session(peer);
         (id, promise)
