@@ -54,7 +54,7 @@ impl Application {
     }
 
     pub(super) fn lend_gift(&mut self, world: &mut World) {
-        let (index, name) = (self.choose_reference(world), ReferenceId(world.ledger.allocate_id()));
+        let (index, name) = (self.prefer_confirmed_reference(world), ReferenceId(world.ledger.allocate_id()));
         let gift = self.create_gift(world, index, name);
         world.timeline.write_trace(self.node, format_args!("lends {}", to_gift_id(name)));
         let lent = self.lend_from_source(world, &gift, false).unwrap_or_else(|| self.endpoint.lend_gift(gift, None));
@@ -68,13 +68,24 @@ impl Application {
             message.lent_gifts.push((index, gift));
             return name;
         }
-        let (source_index, name) = (self.choose_reference(world), ReferenceId(world.ledger.allocate_id()));
+        let source_index =
+            if index > 1 { self.prefer_confirmed_reference(world) } else { self.choose_reference(world) };
+        let name = ReferenceId(world.ledger.allocate_id());
         let gift = self.create_gift(world, source_index, name);
         match self.lend_from_source(world, &gift, true) {
             Some(lent) => message.lent_gifts.push((index, lent)),
             None => message.references.push(gift),
         }
         name
+    }
+
+    /// Only the gifts of confirmed references form groups or come from a source.
+    fn prefer_confirmed_reference(&mut self, world: &mut World) -> usize {
+        let indexes = Vec::from_iter((0..self.references.len()).filter(|&index| self.references[index].is_confirmed()));
+        match world.random.draw_index(indexes.len()).filter(|_| world.random.draw_bool(0.75)) {
+            Some(index) => indexes[index],
+            None => self.choose_reference(world),
+        }
     }
 
     fn lend_from_source(&mut self, world: &mut World, gift: &Gift, is_sent_locally: bool) -> Option<ForeignGift> {
