@@ -47,8 +47,9 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [call-heuristics](decisions/handoffs/call-heuristics.md) | Three of thirteen heuristics of calls and gifts earned nothing. |
 | [call-options](decisions/handoffs/call-options.md) | A call is queued before its options are set, which the protocol must tolerate. |
 | [call-terms](decisions/handoffs/call-terms.md) | `CallTerms` holds the state of a call at both ends, and one test enumerates its 189 states. It removes seven booleans and every use of the flags outside the frame, but the source has grown by 218 lines. |
+| [certificate-groups](decisions/handoffs/certificate-groups.md) | A message's certificates for one host share their common fields and one `Redeem` frame, but each keeps its own MAC. With the other changes below, a job with ten references on each of 400 shards takes a fifth less time. Jobs with one reference on each shard gain nothing, and every target is missed. |
 | [closed-ports](decisions/handoffs/closed-ports.md) | A closed port makes a peer suspect and ends waiting calls, but no confirmed reference. |
-| [cores-of-a-giver](decisions/handoffs/cores-of-a-giver.md) | Passing the partition's lock on between two datagrams, and dialling from all partitions, let four cores send 2 to 2.5 times the assignments of one, at best. Messages with 32 gifts are still slower than on one, since each certificate is computed under the lock of another partition. |
+| [cores-of-a-giver](decisions/handoffs/cores-of-a-giver.md) | Passing the partition's lock on between two datagrams, and dialling from all partitions, let four cores send 2 to 2.5 times the assignments of one. With 32 gifts in each, four cores were slower than one until idle references published their fences. They now make 1.7 times the handoffs of one; the target is 3. |
 | [definite-handoffs](decisions/handoffs/definite-handoffs.md) | A start window makes a handoff's error definite without a round trip. |
 | [deposit-free-certificates](decisions/handoffs/deposit-free-certificates.md) | A gift is a MAC under the giver's session key, and costs the host nothing until it is redeemed. |
 | [drain](decisions/handoffs/drain.md) | Givers report checkpoints of count and expiry, so a drain waits only for valid certificates. |
@@ -175,6 +176,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [known-causes](measurements/known-causes.md) | Stampedes no longer starve calls or drop a giver's replies, but a byte and a short stream still cost 2.3 to 2.6 times what they do on plain TCP, and a paced link now costs more CPU time and handoff latency than in 0.3.0. |
 | [quic-peers](measurements/quic-peers.md) | quinn 0.11 and s2n-quic-dc 0.91 run all six call and transfer scenarios of `tercet-bench`. In first runs on a shared machine, Tercet was cheaper than both in `fan_in`, level with s2n-quic-dc in `bulk`, and behind it in polling latency and behind both in `pipelined`, where they do no dispatch. |
 | [shared-cores](measurements/shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
+| [time-of-a-wide-job](measurements/time-of-a-wide-job.md) | With open sessions, the giver and then the recipient's one thread work in series, and the recipient has four fifths of the time. It almost never waits for a host. Without sessions, X25519 has 56% of the recipient's time. |
 | [time-of-the-main-job](measurements/time-of-the-main-job.md) | At the brief's rates a fleet mostly waits: the median job takes 1.7 times two round trips, and the tail belongs to machines whose cores the hypervisor withholds. In a stampede of downloads the shard's core is full, and a job waits for its turn. |
 
 ## Bugs

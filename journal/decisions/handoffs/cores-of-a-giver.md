@@ -1,7 +1,7 @@
 # A giver on several cores
 
 **Conclusion.** Passing the partition's lock on between two datagrams, and dialling from all partitions, let four cores send 2 to 2.5 times the
-assignments of one, at best. Messages with 32 gifts are still slower than on one, since each certificate is computed under the lock of another partition.
+assignments of one. With 32 gifts in each, four cores were slower than one until idle references published their fences. They now make 1.7 times the handoffs of one; the target is 3.
 
 ## Problem
 
@@ -44,7 +44,7 @@ Two nodes on four cores each made as many calls with the new lock as with the ol
 **What spreading costs.** Each partition orders only its own transfers. In `calls_keep_their_priority_on_a_long_path`, the median call took 606 ms when ten sessions
 were divided among three partitions, and 399 ms in one. A gift of a local object also travels as a placeholder if it crosses partitions. So a node with few sessions does not spread them.
 
-## What stands in the way
+## What the lender's lock cost
 
 With 32 gifts, a handoff costs 2.6 µs on one core and 7 to 8 µs on four. In the profile, spinning has a fifth, and the allocator a seventh, since one thread frees what another allocated.
 The rest is the same code with cold caches: the lender fences the gift and computes its certificate, the sender adopts and encodes it, and a message releases it at the lender. Four threads that
@@ -53,3 +53,32 @@ do all their work under four locks, chosen at random, are busy for at most two t
 A certificate would have to be computed by the sender, from a shared copy of the key, route and fence of a reference that has no call under way. The lender must withdraw that copy before each call,
 refusal, break, release and drain report, and take over the gifts that were made from it and not sent yet. Serials need one shared counter, since a gap makes a draining host wait for its expiry.
 One certificate for all of a message's references to a host changes the same code, so we left both to one redesign.
+
+## Gift sources
+
+That redesign is `holder/gift_source.rs` and `signer.rs`. A session's key, serials and estimate of the host's clock are in a shared `Signer`. From its second gift on, a
+reference has a `GiftSource`, in which it publishes its fence while it has no call under way. A gift locks that source when it is made, and again when its sender signs it.
+The substitute references at the sender are gone.
+
+- **No generations for the counts.** Shared gifts have unconditional fences and no revokers, so they are interchangeable. A withdrawal turns the source's count into handles,
+  and a gift that finds the count at zero releases one of those.
+- **The sender signs, when it sends.** Signing when the gift is made needs the recipient, wastes a serial if the call waits, and moves 376 bytes between threads. Sharing only
+  for calls that leave at once was rejected too: a later call can take the credit first.
+- **The host's clock.** The signer's estimate follows each bookkeeping of the session, and is not used once it is 500 ms old. So a giver that rarely gives still goes through the partition.
+
+| 32 gifts an assignment, 1,000 workers; thousand handoffs a second | One core | Four cores | µs a handoff on four |
+|---|---|---|---|
+| Before, three runs | 373 to 411 | 253 to 333 | 7.6 to 8.1 |
+| Gift sources alone, one pair beside 314 and 229 | 338 | 583 | 3.9 |
+| With fewer allocations, six runs | | 543 to 686 | 3.8 to 4.0 |
+| The driver also passes the lock on between two queued calls, six runs alternating with those | | 538 to 1,010 | 3.5 to 4.2 |
+| Final, three runs alternating with the first row | 439 to 465 | 733 to 835 | 4.1 to 4.2 |
+
+With one gift, four cores made 70 to 114 before and 99 to 120 after, and one core 38 to 43 and 44 to 52. Spinning for 200 µs instead of 30 gave 504 and 679 beside 662 and 831, and was not kept.
+The machine was shared.
+
+## What stands in the way
+
+A handoff still costs 2.2 µs on one core and 3.5 to 4.2 on four, which limits the gain to 2.5. In the profile of four cores, spinning has about 14%, since the driver signs and encodes
+under its partition's lock while tasks on other threads submit to it. The three mutexes have 5%, and the allocator 11%. A task would have to run on the thread of its callee's partition,
+which tokio does not offer.
