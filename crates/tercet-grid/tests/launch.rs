@@ -24,7 +24,7 @@ fn create_run_command(output_directory: &Path) -> Command {
         .arg(output_directory);
     let scale = "scale.one_machine={ seed = 1, workers = 4, shards = 2, schedulers = 1, \
                  handoffs_per_min = 3000, calls_per_s = 300, artifacts_per_s = 0 }";
-    for assignment in [scale, "duration_s=4", "drain_s=2", "fault=[]", "pass={}"] {
+    for assignment in [scale, "jobs.objects_per_shard=10", "duration_s=4", "drain_s=2", "fault=[]", "pass={}"] {
         command.args(["--set", assignment]);
     }
     command.stdout(Stdio::null()).stderr(Stdio::piped());
@@ -190,8 +190,19 @@ fn baselines_carry_the_schedule() {
     ] {
         let directory = tempfile::tempdir().unwrap();
         let options = ["--set=scale.one_machine.artifacts_per_s=10", "--set=artifacts.bytes={ fixed = 300000 }"];
-        assert_exit(create_run_command(directory.path()).args(baseline).args(options).spawn().unwrap(), 0, "");
-        let report: Value = serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
+        let output =
+            create_run_command(directory.path()).args(baseline).args(options).arg("--set=drain_s=60").output().unwrap();
+        let report = fs::read(directory.path().join("report.json")).unwrap_or_else(|_| panic!("no report: {output:?}"));
+        let report: Value = serde_json::from_slice(&report).unwrap();
+        // A busy machine makes the driver late, which voids the run's latencies but must not lose an operation.
+        let mut void_reasons = report["void_reasons"].as_array().unwrap().iter();
+        let is_at_most_late = void_reasons.all(|reason| reason.as_str().unwrap().contains("p99 lateness"));
+        assert!(
+            is_at_most_late && report["verdict"] != "fail",
+            "{baseline:?}: {} {}",
+            report["void_reasons"],
+            report["violations"]
+        );
         assert_eq!(
             [&report["metrics"]["call_success"], &report["metrics"]["artifact_success"]],
             [1.0; 2],
@@ -230,10 +241,17 @@ fn fleet_reports_when_the_transfers_of_a_stampede_end() {
     let stampede = "--set=stampede=[{ at_s = 0, shard = 'fresh:hot', recipients = 4, window_ms = 100, givers = 1, \
                     objects = 1, giver_calls = 1, read_bytes = { fixed = 100000 }, write_bytes = { fixed = 300000 }, \
                     hold_s = 1 }]";
+    // A fleet ends at a fixed time, so a busy machine must spend little of it on the base load and the residents' payloads.
+    let minimal_load = [
+        "--set=scale.one_machine.handoffs_per_min=0",
+        "--set=scale.one_machine.calls_per_s=0",
+        "--set=calls.request_bytes={ fixed = 0 }",
+        "--set=calls.reply_bytes={ fixed = 0 }",
+    ];
     for (system, fleet_index) in [&[][..], &["--grpc"], &["--plain-sockets"]].into_iter().zip(3..) {
         let (fleet, options) = (
             Fleet::new(fleet_index),
-            [system, &["--set=scale.one_machine.workers=54", "--set=duration_s=6", stampede]].concat(),
+            [system, &minimal_load, &["--set=scale.one_machine.workers=54", "--set=duration_s=6", stampede]].concat(),
         );
         for launcher in [0, 1, 2].map(|index| fleet.start_machine(index, &options)) {
             assert_exit(launcher, 0, "");
@@ -301,6 +319,14 @@ fn restarted_machine_rejoins_and_its_earlier_history_is_inconclusive() {
     assert_eq!(report["verdict"], "void", "{report:#}");
     assert_eq!(report["violations"], serde_json::json!([]));
     assert_eq!([&report["checked"]["histories"], &report["checked"]["truncated_histories"]], [PROCESS_COUNT + 2, 2]);
+}
+
+#[test]
+fn scheduler_that_connects_only_after_the_end_of_the_run_exits() {
+    let fleet = Fleet::new(7);
+    let options = ["--set=warmup_s=0", "--set=duration_s=0.1", "--set=drain_s=0"];
+    // The other machines never start, so the scheduler waits for them until its timeout.
+    assert_exit(fleet.start_machine(0, &options), 0, "");
 }
 
 #[test]

@@ -64,6 +64,8 @@ pub struct NodeProcess {
     pub directory: PathBuf,
     spawn_instant: Instant,
     clock: OnceLock<RunClock>,
+    /// The launcher's command to end. A node that is slow to connect gets it before the one to start.
+    stop_reason: OnceLock<StopReason>,
     /// Opened at first use, which is inside the node's runtime.
     commands: Mutex<Option<Lines<BufReader<Receiver>>>>,
     /// The indexes of the `kill_giver` faults that target this node.
@@ -96,6 +98,7 @@ impl NodeProcess {
             directory,
             spawn_instant: Instant::now(),
             clock: OnceLock::new(),
+            stop_reason: OnceLock::new(),
             commands: Mutex::new(None),
             kill_giver_faults,
         })
@@ -127,10 +130,9 @@ impl NodeProcess {
     /// Waits until the launcher tells this process to end. This is cancel safe.
     pub async fn wait_for_stop(&self) -> StopReason {
         loop {
-            match self.receive_command().await {
-                Command::Stop => return StopReason::EndOfRun,
-                Command::Restart => return StopReason::RollingRestart,
-                Command::Connect | Command::Start { .. } => {}
+            match self.stop_reason.get() {
+                Some(&reason) => return reason,
+                None => _ = self.receive_command().await,
             }
         }
     }
@@ -180,7 +182,13 @@ impl NodeProcess {
     }
 
     async fn receive_command(&self) -> Command {
-        self.read_command().await.unwrap_or_else(|error| self.exit_without_launcher(&error))
+        let command = self.read_command().await.unwrap_or_else(|error| self.exit_without_launcher(&error));
+        match command {
+            Command::Stop => _ = self.stop_reason.set(StopReason::EndOfRun),
+            Command::Restart => _ = self.stop_reason.set(StopReason::RollingRestart),
+            Command::Connect | Command::Start { .. } => {}
+        }
+        command
     }
 
     async fn read_command(&self) -> io::Result<Command> {
