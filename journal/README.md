@@ -114,9 +114,11 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Conclusion |
 |---|---|
+| [benchmark-of-the-targets](decisions/testing/benchmark-of-the-targets.md) | They use the benchmark's hosts, generators and metrics, with kernel links, instead of two programs of their own. That took about 900 lines instead of 2,700, and the controls match those of the programs. |
 | [bottleneck-links](decisions/testing/bottleneck-links.md) | The grid, the simulator and the benchmark emulate a tail-drop queue, which loopback lacks. |
 | [cluster-simulation](decisions/testing/cluster-simulation.md) | Whole nodes run on one runtime with paused time. |
 | [fault-workloads](decisions/testing/fault-workloads.md) | Open-loop load follows from the seed, and continues while nodes die. |
+| [fleet-queue](decisions/testing/fleet-queue.md) | Each machine derives fixed time slots from one list of runs, so nothing must reach it between runs. `toolchain` cannot run at its full size on 2 cores for 66 recipients, so the list has one variant with its bytes and one with its recipients. |
 | [grid-launcher](decisions/testing/grid-launcher.md) | One plan, and no coordinator. |
 | [grid-scoring](decisions/testing/grid-scoring.md) | Start and end records in a mapped log are scored after the run. |
 | [grid-without-polling](decisions/testing/grid-without-polling.md) | The grid uses default settings and the library's failure detection. |
@@ -124,6 +126,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [history-checking](decisions/testing/history-checking.md) | Every call is checked, from summaries of logs that survive a kill. |
 | [independent-check](decisions/testing/independent-check.md) | A second program and checker test the promises without their authors' assumptions. |
 | [kernel-links](decisions/testing/kernel-links.md) | The kernel queues the grid's links, with one `tbf` on an `ifb` device for each direction, and a forwarder only adds delays. `gigabytes` then takes 2.3 cores on plain sockets; with delays, only one of six runs kept up with 2.4 GB/s, on shared cores. |
+| [persistent-workloads](decisions/testing/persistent-workloads.md) | A shard appends execution counts and upload offsets to a mapped log, and a resumable artifact is compared byte for byte with its generated content. `crash.toml` passes at a fifth of its size. Off loopback, eight times as many calls end unknown. |
 | [replicas-in-the-grid](decisions/testing/replicas-in-the-grid.md) | The seed chooses every host, so the grid has no use for a `ReplicaSet`. |
 | [restart-models](decisions/testing/restart-models.md) | Six small models replace one large one. They show that a revocation log must not be purged, and an eviction must not be cut off, by the wall clock: tokens need a sequence number of the log. |
 | [simulation](decisions/testing/simulation.md) | The simulator drives the production state machine, with real cryptography. |
@@ -164,6 +167,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [baseline](measurements/baseline.md) | Figures of earlier versions on one machine. |
 | [blob-interfaces](measurements/blob-interfaces.md) | A blob costs about what a stream does through each interface, and saves 1 GB in about half the time. The worst gap was the command's 15 ms wait for a delayed acknowledgement at its exit, which is gone; the next is the copy in Python's `read_all`. |
+| [check-of-the-report](measurements/check-of-the-report.md) | The report's counts, latencies and link bytes agree with independent figures. Three attributions were wrong and are fixed: a paused host appeared as `fence`, an upload's wait at the host as `transfer`, and CPU time one second late. |
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | On one machine, release 0.3.0 takes about 7% more CPU time than 0.2.0, within the noise of single runs. |
 | [cost-of-the-new-core](measurements/cost-of-the-new-core.md) | Figures of earlier versions on one machine. |
 | [cost-of-version-4](measurements/cost-of-version-4.md) | On one machine, the job p99 fell by 17% at peak and 43% for wide jobs. |
@@ -215,6 +219,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [pipeline-with-context](bugs/call-state/pipeline-with-context.md) | Pipelining under `with_context` always failed |
 | [pipelined-retry](bugs/call-state/pipelined-retry.md) | `ReplicaSet::call` repeated calls that had run |
 | [shed-detached-call](bugs/call-state/shed-detached-call.md) | A starved host refused a call that had been detached |
+| [socket-wait-reported-as-fence](bugs/call-state/socket-wait-reported-as-fence.md) | A first call's wait in the host's socket was reported as the fence |
 
 ### certificates-drain
 

@@ -45,7 +45,7 @@ fn assert_only_phase_delayed(breakdown: &Value, subject: &str, expected_phase: &
 
 #[test]
 fn pause_of_a_role_appears_in_its_phase_and_in_no_other() {
-    for (target, expected_phase) in [("schedulers", "lateness"), ("workers", "delivery")] {
+    for (target, expected_phase) in [("schedulers", "lateness"), ("workers", "delivery"), ("shards", "host_queue")] {
         let fault = format!("fault=[{{ at_s = 1, kind = 'pause', target = '{target}', share = 1, length_s = 1.5 }}]");
         let breakdown = run_grid(&["--set", &fault], "affected");
         assert_only_phase_delayed(&breakdown, "job", expected_phase, 200.0);

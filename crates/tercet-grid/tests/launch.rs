@@ -241,18 +241,11 @@ fn fleet_reports_when_the_transfers_of_a_stampede_end() {
     let stampede = "--set=stampede=[{ at_s = 0, shard = 'fresh:hot', recipients = 4, window_ms = 100, givers = 1, \
                     objects = 1, giver_calls = 1, read_bytes = { fixed = 100000 }, write_bytes = { fixed = 300000 }, \
                     hold_s = 1 }]";
-    // A fleet ends at a fixed time, so a busy machine must spend little of it on the base load and the residents' payloads.
-    let minimal_load = [
-        "--set=scale.one_machine.handoffs_per_min=0",
-        "--set=scale.one_machine.calls_per_s=0",
-        "--set=calls.request_bytes={ fixed = 0 }",
-        "--set=calls.reply_bytes={ fixed = 0 }",
-    ];
+    // A fleet ends at a fixed time. The residents' calls end with the load, which leaves a busy machine the drain.
+    let short_load =
+        ["--set=scale.one_machine.workers=54", "--set=warmup_s=0", "--set=duration_s=0.2", "--set=drain_s=8"];
     for (system, fleet_index) in [&[][..], &["--grpc"], &["--plain-sockets"]].into_iter().zip(3..) {
-        let (fleet, options) = (
-            Fleet::new(fleet_index),
-            [system, &minimal_load, &["--set=scale.one_machine.workers=54", "--set=duration_s=6", stampede]].concat(),
-        );
+        let (fleet, options) = (Fleet::new(fleet_index), [system, &short_load, &[stampede]].concat());
         for launcher in [0, 1, 2].map(|index| fleet.start_machine(index, &options)) {
             assert_exit(launcher, 0, "");
         }
@@ -323,10 +316,18 @@ fn restarted_machine_rejoins_and_its_earlier_history_is_inconclusive() {
 
 #[test]
 fn scheduler_that_connects_only_after_the_end_of_the_run_exits() {
-    let fleet = Fleet::new(7);
+    let mut fleet = Fleet::new(7);
     let options = ["--set=warmup_s=0", "--set=duration_s=0.1", "--set=drain_s=0"];
-    // The other machines never start, so the scheduler waits for them until its timeout.
-    assert_exit(fleet.start_machine(0, &options), 0, "");
+    let scheduler_launcher = fleet.start_machine(0, &options);
+    wait_until(|| UNIX_EPOCH.elapsed().unwrap().as_secs() > fleet.start_at + 1);
+    fleet.start_at += 3600;
+    let other_launchers = [1, 2].map(|index| fleet.start_machine(index, &options));
+    let output = scheduler_launcher.wait_with_output().unwrap();
+    for mut launcher in other_launchers {
+        launcher.kill().unwrap();
+        launcher.wait().unwrap();
+    }
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[test]

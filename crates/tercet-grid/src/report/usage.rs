@@ -58,7 +58,12 @@ impl Summary {
         let (role, last_second) = (plan.get_role(sample.node), sample.time.as_secs());
         let seconds = (previous.time.as_secs() + 1).min(last_second)..last_second + 1;
         let cpu_us = sample.cpu_time.saturating_sub(previous.cpu_time).as_micros() as u64;
-        let mut usage = Usage { cpu_us: cpu_us / (seconds.end - seconds.start), ..Usage::default() };
+        // A sample is taken at the start of a second, so its CPU time was spent in the earlier ones.
+        let cpu_seconds = previous.time.as_secs()..last_second.max(previous.time.as_secs() + 1);
+        for second in cpu_seconds.clone() {
+            self.usage.entry((role, second)).or_default().cpu_us += cpu_us / (cpu_seconds.end - cpu_seconds.start);
+        }
+        let mut usage = Usage::default();
         // A misbehaving worker, such as one that never releases a reference, grows by its own choice.
         if plan.get_behavior(sample.node).is_none() {
             usage.max_memory_bytes = get_memory_bytes(sample);
@@ -96,4 +101,23 @@ fn measure_growth(stampede: &PlannedStampede, samples: &[Sample]) -> Option<u64>
 
 fn get_memory_bytes(sample: &Sample) -> u64 {
     sample.anonymous_bytes + sample.socket_bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::tests::plan_smoke;
+
+    #[test]
+    fn cpu_time_belongs_to_the_seconds_before_its_sample() {
+        let samples = [(10, 0), (1010, 500), (3010, 700)].map(|(time_ms, cpu_ms)| Sample {
+            time: Duration::from_millis(time_ms),
+            cpu_time: Duration::from_millis(cpu_ms),
+            ..Sample::default()
+        });
+        let mut summary = Summary::default();
+        summary.add_samples(&plan_smoke(&[]), &samples);
+        let usages = summary.list_usage(Role::Scheduler, &(Duration::ZERO..Duration::from_secs(4)));
+        assert_eq!(Vec::from_iter(usages.map(|(_, usage)| usage.cpu_us / 1000)), [500, 100, 100, 0]);
+    }
 }

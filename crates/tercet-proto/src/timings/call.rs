@@ -83,14 +83,21 @@ impl CallClock {
 }
 
 /// The host's part.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct RequestClock {
+    /// When the host read the call. Its wait in the socket until then is a part of the queue, not of the fence.
+    read_at: Micros,
     /// When its export opened, if the call arrived before that.
     opened_at: Micros,
     started_at: Micros,
 }
 
 impl RequestClock {
+    #[inline]
+    pub fn new(now: Time) -> Self {
+        Self { read_at: now.as_micros(), opened_at: 0, started_at: 0 }
+    }
+
     pub fn record_opening(&mut self, now: Time) {
         self.opened_at = now.as_micros();
     }
@@ -105,9 +112,10 @@ impl RequestClock {
     #[inline]
     pub fn create_report(&self, arrived_at: Time, now: Time) -> HostReport {
         let arrived_at = arrived_at.as_micros();
+        let fence_us = self.opened_at.saturating_sub(arrived_at.max(self.read_at));
         HostReport {
-            fence_us: self.opened_at.saturating_sub(arrived_at),
-            queue_us: self.started_at.saturating_sub(self.opened_at.max(arrived_at)),
+            fence_us,
+            queue_us: self.started_at.saturating_sub(arrived_at + fence_us),
             handler_us: now.as_micros() - self.started_at,
         }
     }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use super::TimingPhase::{Admission, Fence, Handler, Handshake, Network};
+use super::TimingPhase::{Admission, Fence, Handler, Handshake, Network, Queue};
 use super::*;
 use crate::Time;
 use crate::link::ChannelKey;
@@ -21,6 +21,18 @@ fn limit_the_report_of_a_host_to_the_time_since_the_call_was_sent() {
     clock.record_report(Some(decode_excessive_report(3)));
     let expected = Timings::from_iter([(Admission, SECOND), (Handler, 2 * SECOND)]);
     assert_eq!(clock.compute_timings(Time::ZERO + 3 * SECOND, None), expected);
+}
+
+#[test]
+fn count_a_first_calls_wait_in_the_socket_as_queue_and_not_as_fence() {
+    let [arrived_at, read_at, opened_at, started_at] = [1, 5, 7, 8].map(|seconds| Time::ZERO + seconds * SECOND);
+    let (mut host, mut caller) = (RequestClock::new(read_at), CallClock::new(arrived_at));
+    host.record_opening(opened_at);
+    host.record_start(started_at);
+    caller.record_transmission(arrived_at);
+    caller.record_report(Some(host.create_report(arrived_at, started_at)));
+    let expected = Timings::from_iter([(Fence, 2 * SECOND), (Queue, 5 * SECOND)]);
+    assert_eq!(caller.compute_timings(started_at, None), expected);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use crate::rpc::ids::{CallName, Position};
 use crate::rpc::message::{PREREQUISITE_BYTES, Payload, compute_charge, count_descriptor_bytes, fits_credit};
 use crate::rpc::partition::Phase;
 use crate::stream::ChannelKind;
+use crate::timings::RequestClock;
 use crate::wire::Violation;
 use crate::{IncomingMessage, Limit, RejectReason, StreamError, log_limited};
 
@@ -134,7 +135,7 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
             terms: call_terms,
             made_at: local_made_at,
             arrived_at: arrival_time.max(local_made_at),
-            clock: Default::default(),
+            clock: RequestClock::new(context.now()),
             promise,
             resolves_promise: true,
             schedule: Schedule::Normal,
