@@ -44,9 +44,10 @@ The test suite covers `lateness`, `delivery`, `host_queue` and `reader`. Nothing
 Eight copies of `baselines_carry_the_schedule` and `fleet_reports_when_the_transfers_of_a_stampede_end` on two cores all failed.
 
 - The first required a verdict of `pass`, and a late driver makes a run void. It now accepts that one reason, and six copies pass.
-- The second found a bug. A scheduler that was still connecting at the end of a fleet's run discarded the command to stop, and the launcher reported
-  a violation. Besides, the residents' 1,000 calls a second saturate an unoptimized build; they now end after 0.2 s. The test still needs its
-  57 processes to start and connect within 13 s.
+- The second found two bugs. A scheduler that was still connecting at the end of a fleet's run discarded the command to stop, and the launcher reported
+  a violation. And a stampede's transfer was not scored if its first result came after `duration_s`, so its failure could not lower `stampede_success`.
+  The residents' 1,000 calls a second, which nearly saturate an unoptimized build, now end after 0.2 s. The test still needs its 57 processes to start and
+  connect within 13 s; four copies pass.
 
 ## The forwarder
 

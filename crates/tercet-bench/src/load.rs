@@ -251,7 +251,7 @@ impl Generator {
             }
             Ok(())
         };
-        try_join_all(clients.chunks(host_count).map(|clients| run_transfers(clients))).await
+        try_join_all(clients.chunks(host_count).map(run_transfers)).await
     }
 
     async fn run_overload<C: Client>(

@@ -45,12 +45,25 @@ fn assert_only_phase_delayed(breakdown: &Value, subject: &str, expected_phase: &
 
 #[test]
 fn pause_of_a_role_appears_in_its_phase_and_in_no_other() {
-    for (target, expected_phase) in [("schedulers", "lateness"), ("workers", "delivery"), ("shards", "host_queue")] {
+    for (target, expected_phase) in [("schedulers", "lateness"), ("workers", "delivery")] {
         let fault = format!("fault=[{{ at_s = 1, kind = 'pause', target = '{target}', share = 1, length_s = 1.5 }}]");
         let breakdown = run_grid(&["--set", &fault], "affected");
         assert_only_phase_delayed(&breakdown, "job", expected_phase, 200.0);
         assert_eq!(breakdown["slowest"][0]["phase"], expected_phase);
     }
+}
+
+#[test]
+fn pause_of_the_hosts_appears_as_their_queue_and_not_as_a_fence() {
+    // Only a datagram has a time of arrival, so no call may use TCP.
+    let options = [
+        "--set=fault=[{ at_s = 1, kind = 'pause', target = 'shards', length_s = 1.5 }]",
+        "--set=scale.one_machine.artifacts_per_s=0",
+        "--set=calls.request_bytes={ fixed = 50 }",
+        "--set=calls.reply_bytes={ fixed = 50 }",
+        "--set=jobs.giver_calls={ fixed = 0 }",
+    ];
+    assert_only_phase_delayed(&run_grid(&options, "affected"), "job", "host_queue", 100.0);
 }
 
 #[test]

@@ -8,7 +8,7 @@ certificate waits in the same socket, so the export cannot open before the host 
 
 **Fix.** The fence starts when the host reads the call. The time before that is a part of the queue.
 
-**Tests.** `count_a_first_calls_wait_in_the_socket_as_queue_and_not_as_fence`, and the paused shards of `pause_of_a_role_appears_in_its_phase_and_in_no_other`.
+**Tests.** `count_a_first_calls_wait_in_the_socket_as_queue_and_not_as_fence`, and `pause_of_the_hosts_appears_as_their_queue_and_not_as_a_fence`.
 
 **Consequence.** [The fleet's table](../../measurements/time-of-the-main-job.md) blamed the fence for slow jobs on a machine whose cores the
 hypervisor withheld. Much of that time was probably this wait.

@@ -43,7 +43,7 @@ impl<'a> Scorer<'a> {
         if class == Class::Base && matches!(quantity, Quantity::AllReady | Quantity::Call) {
             self.summary.record_latency(Scope::Second(scheduled.as_secs()), quantity, latency);
         }
-        if !self.scored_range.contains(&scheduled) {
+        if !self.is_scored(operation) {
             return;
         }
         let plan = self.exposure.plan;
@@ -123,8 +123,13 @@ impl<'a> Scorer<'a> {
         }
     }
 
+    /// A stampede starts in the scored period, but a transfer starts at its job's first result, which can be later.
+    fn is_scored(&self, operation: Operation) -> bool {
+        self.scored_range.contains(&operation.scheduled) || matches!(operation.class, Class::Stampede(_))
+    }
+
     fn find_breakdown_scope(&self, operation: Operation) -> Option<Scope> {
-        let scope = self.find_main_scope(operation).filter(|_| self.scored_range.contains(&operation.scheduled));
+        let scope = self.find_main_scope(operation).filter(|_| self.is_scored(operation));
         scope.filter(|scope| matches!(scope, Scope::Base | Scope::Affected | Scope::Stampede(_)))
     }
 
