@@ -276,7 +276,11 @@ impl<'a> Download<'a> {
     fn find_candidates(&mut self, now: Instant, key: SourceKey) -> PieceSet {
         let mut missing = self.content.pieces();
         missing.toggle_range(..);
-        let is_overdue = |read: &Read| self.windows[read.distance].is_overdue(now, &read.flight);
+        // The host also repeats what it would have delivered long ago, if the picker does not spare it.
+        let is_overdue = |read: &Read| {
+            self.windows[read.distance].is_overdue(now, &read.flight)
+                || (key == SourceKey::Host && self.windows[Distance::Far].is_overdue(now, &read.flight))
+        };
         for read in self.reads.iter().filter(|read| read.key == key || !is_overdue(read)) {
             missing.difference_with(&read.pieces);
         }
