@@ -36,6 +36,26 @@ The changes were made together, and only the numbers of gateways and of pieces w
 The guess that fewer gateways would be faster, because each piece would cross a link sooner, was wrong. On oversubscribed racks, four and eight gateways both gave 1.42 in
 the simulator. With three machines of 16 and 100 Mbit/s, a recipient's calls for 229 pieces fell from 1,847 (with the scheduler) to 813 (without).
 
+Nothing else became slower. These are alternating runs of 40 recipients with 50 MB and links of 50 Mbit/s, as median and last.
+
+| Case | Before | After |
+|---|---|---|
+| Healthy | 1.21, 1.41 and 1.23, 1.43 | 1.23, 1.34 and 1.21, 1.34 |
+| Racks oversubscribed 4 to 1 | 1.23, 1.36 and 1.23, 1.43; 1.15 to 1.23 copies | 1.23, 1.31 and 1.23, 1.38; 1.10 copies |
+| Killed, paused, corrupt and selfish members | 1.31, 1.62 and 1.38, 1.47 | 1.31, 1.57 |
+
+## Peers that only claim pieces
+
+Six peers that send 1 KB/s, and 16 MiB, which takes 0.08 s without them. Three runs each.
+
+| Version | Seconds |
+|---|---|
+| Before: the host is asked only while the link is idle, which its own deliveries end | 3.9 to 4.4 |
+| A peer with an overdue read no longer spares the host | 1.14 to 1.18 |
+| **The host also repeats a read that is overdue by its own latency** | 0.63 to 0.66 |
+
+The rest is two periods of 300 ms, in which a new recipient finds its first reads overdue.
+
 ## 5,000 recipients
 
 Simulated with 66 on each machine of 10 Mbit/s, a host with 100 Mbit/s, and 3 MB, of which one copy takes 2.4 s. It needed 225 s and 4.3 GB.

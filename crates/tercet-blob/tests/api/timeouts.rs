@@ -44,8 +44,8 @@ impl Store for Blobs {
 }
 
 /// Returns a client with a short `call_timeout`, and its reference to a new store.
-async fn connect_to_store() -> Result<(Blobs, StoreRef)> {
-    let config = Config { call_timeout: CALL_TIMEOUT, ..Config::default() };
+async fn connect_to_store(config: Config) -> Result<(Blobs, StoreRef)> {
+    let config = Config { call_timeout: CALL_TIMEOUT, ..config };
     let client = Blobs::new(&Node::builder().config(config).start().await?, BlobConfig::default());
     let server = start_node().await?;
     let uri = server.node().publish("store", &StoreRef::new(server.node(), server.clone()))?;
@@ -59,14 +59,14 @@ fn is_timeout(result: &Result<bool, CallError>) -> bool {
 
 #[tokio::test]
 async fn progress_of_an_upload_restarts_the_timeout_of_its_call() -> Result<()> {
-    let (client, store) = connect_to_store().await?;
+    let (client, store) = connect_to_store(Config::default()).await?;
     assert!(store.put(client.host_storage(Arc::new(SlowZeros::default()), SLOW_LENGTH).await?).await?);
     Ok(())
 }
 
 #[tokio::test]
 async fn progress_of_a_fetch_from_a_third_node_restarts_the_timeout_too() -> Result<()> {
-    let ((client, store), host) = (connect_to_store().await?, start_node().await?);
+    let ((client, store), host) = (connect_to_store(Config::default()).await?, start_node().await?);
     let blob = host.host_storage(Arc::new(SlowZeros::default()), SLOW_LENGTH).await?;
     assert!(store.put(give_blob(&blob, &client).await?).await?);
     Ok(())
@@ -74,11 +74,19 @@ async fn progress_of_a_fetch_from_a_third_node_restarts_the_timeout_too() -> Res
 
 #[tokio::test]
 async fn fixed_deadline_and_stalled_upload_still_time_out() -> Result<()> {
-    let (client, store) = connect_to_store().await?;
+    let (client, store) = connect_to_store(Config::default()).await?;
     let blob = client.host_storage(Arc::new(SlowZeros::default()), SLOW_LENGTH).await?;
     assert!(is_timeout(&store.with_timeout(CALL_TIMEOUT).put(blob).await));
     let (blob, _gate) = GatedStorage::host(&client, &create_content(0, 4 * MIB), 2 * MIB).await?;
     assert!(is_timeout(&store.put(blob).await));
+    Ok(())
+}
+
+#[tokio::test]
+async fn caller_without_the_feature_keeps_its_timeout() -> Result<()> {
+    let masked_features = !Config::default().masked_features;
+    let (client, store) = connect_to_store(Config { masked_features, ..Config::default() }).await?;
+    assert!(is_timeout(&store.put(client.host_storage(Arc::new(SlowZeros::default()), SLOW_LENGTH).await?).await));
     Ok(())
 }
 
