@@ -66,3 +66,16 @@ Simulated with 66 on each machine of 10 Mbit/s, a host with 100 Mbit/s, and 3 MB
 
 So the joins and the depth of the mesh add about 2.6 s at that rate, in which a link carries 25 pieces. A longer blob should add the same. The simulator
 does not count the host's CPU time.
+
+## A rehearsal of the fleet
+
+`scripts/rehearse-fleet.sh` with `toolchain.toml`, 20 MB, workers' machines of 10 Mbit/s and an MTU of 60,000, on a shared machine. One run each.
+
+| Recipients and machines | Host's link | p50 | p99 | Copies into a machine | Host's copies | Cores for each machine |
+|---|---|---|---|---|---|---|
+| 216 on 4 | 100 Mbit/s | 1.36 | 1.41 | 1.09 | 1.35 | 1.05 |
+| 396 on 6 | 10 Mbit/s | 2.72 | 2.79 | 1.15 | 1.15 | 1.35 |
+
+In the first, the machines' links were 96% busy, and also carried the replies to all 50 residents. In the second the host's link was full, and less than half of it was the blob: the rest was
+the residents' 1,000 calls a second and the introductions. A recipient costs about 20 ns a byte at this rate. The profile is flat; hashing, ciphers and copies are a tenth of it, and the rest is
+paid for each wake-up of one of 54 processes.
