@@ -32,6 +32,10 @@ Logging every call, as Waterken does, puts a disk write on each. Logging every h
   without one of its own. Only a power loss together with damage to the last block goes unnoticed.
 - **The claim on a key was held by a wrapper** of the application's object. The loader's own reference could outlive that wrapper, so the
   next load preceded the destructor in 9 of 500 seeds. The claim is now a field of the object.
+- **Only the `lock` file identified the directory.** A copy by hard links, or a backup of `state` that was moved into the directory, revived a
+  revoked gift. The identity now covers the directory and both files.
+- **The high-water mark was applied at the process's start**, before its wait for the lock, which set its clock ahead. One of 3,000 seeds
+  ran a call after its gift's lifetime.
 - **A closing host refused its own tokens.** Holders dial as soon as they get `Shutdown`, reached the old process, and took its refusal
   for an answer after the lease. A closed node with a state directory now ignores first messages.
 - **A successor at `max_sessions`** completes the handshake and then closes, which would have restarted the restoration at once. Such an attempt
@@ -68,3 +72,19 @@ One holder with one waiting call, on a simulated network, in the second half of 
 
 Within the lease, the old session's pings find the successor, and cost no public-key work. A first version counted the outage from the
 end of the session, and sent 273 bytes and 1.4 dials a second just after the lease.
+
+## Costs
+
+Measured on a shared machine with a load average of 90, on loopback. The host has one thread; all holders are nodes of one other process.
+
+| Case | Result |
+|---|---|
+| Instructions of a handoff with one call | 184,600, and 190,900 if persistent: +3.4% |
+| Instructions for each reference of a message with 32, without calls | 30,500, and 35,700 if persistent: +17% |
+| 5,000 holders with 3 references and a waiting call on each, from the host's start to the last result | 0.65 to 0.73 s; 1.3 s of the host's CPU, with its offload threads |
+| Those holders while the port is closed | 220 µs of CPU a second each |
+| One holder with 50,000 references to different objects | 1.29 to 1.45 s |
+| One revocation, and 10,000 at once | 0.26 ms, and 37 ms |
+
+Of a token's 5,200 instructions, integers take about 1,200 (the object number has 10 bytes in five encodings), the two ciphers 1,400 and allocations 600.
+Half of its 115 bytes are the giver's position in the tree of quotas. Sending that and the period once for each session would save an estimated third; it was not built.

@@ -96,9 +96,9 @@ define_error! {
         )]
         32 => RestoreRefused,
         /// The host of a persistent object did not return in time.
-        #[error("{peer} stopped, and did not restore the reference within {timeout:?}")]
+        #[error("{peer} has stopped, and was not reached again in time: the limit of {timeout:?} has expired")]
         33 => RestoreTimeout {
-            /// The rest of `restore_token_lifetime`, or for a gift its giver's `handoff_timeout`.
+            /// The token's `restore_token_lifetime`, or for a gift its giver's `handoff_timeout`.
             timeout: Duration,
             /// The host.
             peer: Box<PeerDescription>,

@@ -116,13 +116,12 @@ impl Handle {
 }
 
 impl StateDirectory for OpenDirectory {
-    fn get_identity(&self) -> Vec<u8> {
-        self.0.path.as_os_str().as_encoded_bytes().into()
-    }
-
-    fn read(&self) -> BoxFuture<io::Result<Option<Vec<u8>>>> {
-        let handle = self.0.clone();
-        Box::pin(async move { handle.access_directory(|directory| directory.cached.clone()).await })
+    fn read(&self) -> BoxFuture<io::Result<Option<tercet::platform::StateFile>>> {
+        let (handle, identity) = (self.0.clone(), self.0.path.as_os_str().as_encoded_bytes().into());
+        Box::pin(async move {
+            let bytes = handle.access_directory(|directory| directory.cached.clone()).await?;
+            Ok(bytes.map(|bytes| tercet::platform::StateFile { bytes, identity }))
+        })
     }
 
     /// It writes in two parts, so that a kill or an error can leave the first.
@@ -141,7 +140,8 @@ impl StateDirectory for OpenDirectory {
         })
     }
 
-    fn replace(&self, bytes: Vec<u8>) -> BoxFuture<io::Result<()>> {
+    fn replace(&self, mut bytes: Vec<u8>) -> BoxFuture<io::Result<()>> {
+        tercet_proto::set_file_identity(&mut bytes, self.0.path.as_os_str().as_encoded_bytes());
         let handle = self.0.clone();
         Box::pin(async move {
             handle.inject_error()?;

@@ -139,8 +139,9 @@ impl Persistence {
         let directory: Arc<dyn StateDirectory> =
             lock_directory(runtime, path, 2 * config.shutdown_timeout).await?.into();
         let (file, entropy) = (directory.read().await?, runtime.platform.create_entropy());
-        let state = StoredState::open(file.as_deref(), &directory.get_identity(), key, config, entropy)
-            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        let state =
+            StoredState::open(file.as_ref().map(|file| (&file.bytes[..], &file.identity[..])), key, config, entropy)
+                .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         log_task::advance_wall_clock(runtime, &state);
         if let Some(write) = state.poll_write(runtime.now()) {
             directory.replace(write.bytes).await?;

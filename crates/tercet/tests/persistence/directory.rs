@@ -36,19 +36,22 @@ async fn lock_excludes_other_processes_and_other_nodes() {
 }
 
 #[tokio::test]
-async fn empty_or_copied_directory_refuses_every_token() {
+async fn empty_or_copied_directory_refuses_every_token_and_a_moved_one_does_not() {
     let mut host = Host::start("").await;
-    for copied_names in [&["lock", "state"][..], &[]] {
+    let refused = Err(ReferenceError::RestoreRefused);
+    for (script, expected) in [
+        ("mv tercet moved && mv moved tercet", &Ok(0)),
+        ("rm -r tercet", &refused),
+        ("mv tercet original && cp -a original tercet && rm -r original", &refused),
+        ("mv tercet original && cp -al original tercet", &refused),
+        ("cp -a tercet/state backup && mv backup tercet/state", &refused),
+    ] {
         let (_, counter) = host.open_counter(1).await;
         host.kill().await;
-        let original = host.get_path(&format!("original{}", copied_names.len()));
-        std::fs::rename(host.get_path("tercet"), &original).unwrap();
-        std::fs::create_dir(host.get_path("tercet")).unwrap();
-        for name in copied_names {
-            std::fs::copy(original.join(name), host.get_path("tercet").join(name)).unwrap();
-        }
+        let status = std::process::Command::new("sh").args(["-c", script]).current_dir(host.get_path(".")).status();
+        assert!(status.unwrap().success());
         host.resume().await;
-        assert_eq!(read_after_restart(&counter).await, Err(ReferenceError::RestoreRefused));
+        assert_eq!(&read_after_restart(&counter).await, expected, "{script}");
     }
 }
 
@@ -59,7 +62,7 @@ async fn unusable_directory_names_the_cause_and_keeps_its_file() {
     create_builder(path).start().await.unwrap().shutdown().await;
     let valid = std::fs::read(&state_path).unwrap();
     let cases = [
-        (&valid[..valid.len() - 1], "altered or truncated from byte 38 on"),
+        (&valid[..valid.len() - 1], "altered or truncated from byte 70 on"),
         (b"", "is no state file"),
         (b"tercet-state2\n", "format version \"2\""),
     ];

@@ -28,6 +28,7 @@ pub(in crate::rpc) struct HostCredential {
     pub addresses: Vec<Address>,
     pub identifier: Vec<u8>,
     pub key: Secret,
+    pub lifetime: Duration,
     pub expiry: Time,
 }
 
@@ -191,7 +192,7 @@ impl Tables {
         let Some(restoration) = self.restorations.entries.get_mut(&generation) else { return };
         let (outage, expiry) = (self.now - restoration.started_at, restoration.credential.expiry);
         if expiry <= self.now {
-            let error = restoration.credential.create_timeout_error(outage);
+            let error = restoration.credential.create_timeout_error(restoration.credential.lifetime);
             return self.fail_restoration(generation, &error);
         }
         let delay = outage.clamp(INITIAL_TIMEOUT, RETRY_INTERVAL).max(outage / LONG_OUTAGE_DIVISOR);

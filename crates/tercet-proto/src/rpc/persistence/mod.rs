@@ -18,8 +18,8 @@ use std::time::Duration;
 pub use self::key::{ObjectKey, ObjectKeyError};
 pub(super) use self::log::RevokerName;
 use self::log::{Entry, Stamp};
-pub use self::state_file::StateFileError;
 use self::state_file::{Contents, FileEnd, Record};
+pub use self::state_file::{StateFileError, set_file_identity};
 use self::token::StateKeys;
 pub(super) use self::token::{MAX_TOKEN_BYTES, TokenClaims, TokenPeriod};
 use super::node::{GroupMembers, RevocationGroup, Rights, lock};
@@ -50,7 +50,7 @@ struct Log {
     /// The wall clock at [`Time::ZERO`]. It only rises.
     wall_origin: WallTime,
     /// The records that the next write appends.
-    unwritten: Vec<Record<'static>>,
+    unwritten: Vec<Record>,
     /// The revocations that the next write confirms.
     waiters: Vec<Arc<Revocation>>,
     /// Absent if the next write must replace the file.
@@ -67,7 +67,7 @@ pub struct StateWrite {
     /// The bytes to write. The driver may take them.
     pub bytes: Vec<u8>,
     /// If present, `bytes` are appended, and once they are durable this overwrites the start of the file. Otherwise they
-    /// atomically replace the file.
+    /// atomically replace the file, after [`set_file_identity`].
     pub header: Option<Vec<u8>>,
     /// It covers the evictions whose [`StoredState::record_eviction`] has returned at most this.
     pub sequence: u64,
@@ -78,23 +78,21 @@ impl StoredState {
     /// Starts the next generation of a directory's `file`. Before the node reads a packet, the driver must
     /// [report the wall clock](Self::advance_wall_clock), and then make the first write durable.
     ///
-    /// Without a file, or with that of another `directory_identity`, the state has a new ID, and accepts no earlier token.
+    /// `file` has its bytes and its identity. Without it, or if it is a copy, the state has a new ID, and accepts no earlier token.
     pub fn open(
-        file: Option<&[u8]>,
-        directory_identity: &[u8],
+        file: Option<(&[u8], &[u8])>,
         key: &NodeKey,
         config: &Config,
         mut entropy: Entropy,
     ) -> Result<Self, StateFileError> {
         let max_entry_count = config.max_logged_revocations;
-        let mut contents = file.map(|file| Contents::decode_file(file, max_entry_count)).transpose()?;
-        if contents.take_if(|contents| contents.directory_identity != directory_identity).is_some() {
-            log_line!(WARN, "the state directory is a copy, so no earlier reference can be restored");
+        let decoded =
+            file.map(|(file, identity)| Contents::decode_file(file, identity, max_entry_count)).transpose()?;
+        if let Some(None) = decoded {
+            log_line!(WARN, "the state directory or its file is a copy, so no earlier reference can be restored");
         }
-        let mut contents = contents.unwrap_or_else(|| {
-            let (state_id, directory_identity) = (entropy.generate_bytes(), directory_identity.to_vec());
-            Contents { state_id, directory_identity, ..Contents::default() }
-        });
+        let mut contents =
+            decoded.flatten().unwrap_or_else(|| Contents { state_id: entropy.generate_bytes(), ..Contents::default() });
         contents.generation = contents.generation.saturating_add(1);
         let keys = StateKeys::new(key, contents.state_id);
         let log = Mutex::new(Log { contents, ..Log::default() });
@@ -199,7 +197,7 @@ impl StoredState {
         Ok(rights)
     }
 
-    fn append_record(&self, log: &mut Log, now: Time, create_record: impl FnOnce(Entry) -> Record<'static>) {
+    fn append_record(&self, log: &mut Log, now: Time, create_record: impl FnOnce(Entry) -> Record) {
         log.sequence += 1;
         let record =
             create_record(Entry { stamp: log.get_stamp(), expiry: log.to_wall_time(now) + self.token_lifetime });

@@ -1,6 +1,6 @@
 //! The stored format of a state directory's one file. `docs/persistence.md` describes it.
 //!
-//! It has a header and then blocks of records. The first block replaces the file atomically, and the others are appended.
+//! It has a header, the file's identity, and then blocks of records. The first block replaces the file atomically, and the others are appended.
 //! The header's committed length rises once a block is durable, which tells an interrupted append from damage.
 
 use super::WallTime;
@@ -12,6 +12,8 @@ use crate::wire::{Wire, define_wire_enum};
 const FORMAT_NAME: &str = "tercet-state";
 const FORMAT_VERSION: &str = "1";
 const LENGTH_BYTES: usize = size_of::<u64>();
+/// A hash and its checksum.
+const IDENTITY_BYTES: usize = 2 * TAG_BYTES;
 
 /// Why the contents of a state directory cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,8 +34,8 @@ pub enum StateFileError {
 }
 
 define_wire_enum! {
-    pub(super) enum Record<'a> {
-        0 => Identity { state_id: Tag, directory_identity: &'a [u8], generation: u64 },
+    pub(super) enum Record {
+        0 => Start { state_id: Tag, generation: u64 },
         1 => Horizons { revocations: Stamp, evictions: Stamp },
         /// The wall clock is never taken to be earlier.
         2 => HighWaterMark(time: WallTime),
@@ -46,8 +48,6 @@ define_wire_enum! {
 #[derive(Default)]
 pub(super) struct Contents {
     pub state_id: Tag,
-    /// Distinguishes the directory from its copies.
-    pub directory_identity: Vec<u8>,
     pub generation: u64,
     pub high_water_mark: WallTime,
     pub revocations: EntryTable<RevokerName>,
@@ -55,16 +55,23 @@ pub(super) struct Contents {
 }
 
 impl Contents {
-    /// Ignores an invalid block beyond the committed length, which no process has confirmed.
-    pub fn decode_file(file: &[u8], max_entry_count: usize) -> Result<Self, StateFileError> {
+    /// Ignores an invalid block beyond the committed length, which no process has confirmed. Returns `None` for a file
+    /// that was written with another `identity`.
+    pub fn decode_file(file: &[u8], identity: &[u8], max_entry_count: usize) -> Result<Option<Self>, StateFileError> {
         let mut input = file;
         let committed_length = split_header(&mut input)?;
+        let offset = file.len() - input.len();
+        let stored_identity = input.split_off(..IDENTITY_BYTES).ok_or(StateFileError::Damaged { offset })?;
+        if compute_checksum(&Tag::default(), &stored_identity[..TAG_BYTES]) != stored_identity[TAG_BYTES..] {
+            return Err(StateFileError::Damaged { offset });
+        }
+        let is_original = stored_identity == encode_identity(identity);
         let (mut contents, mut checksum) = (Self::default(), Tag::default());
         loop {
             let offset = file.len() - input.len();
             let Some(mut records) = split_block(&mut input, &mut checksum) else {
                 return if committed_length <= offset as u64 {
-                    Ok(contents)
+                    Ok(is_original.then_some(contents))
                 } else {
                     Err(StateFileError::Damaged { offset })
                 };
@@ -78,10 +85,7 @@ impl Contents {
 
     pub fn apply_record(&mut self, record: &Record, max_entry_count: usize) {
         match *record {
-            Record::Identity { state_id, directory_identity, generation } => {
-                (self.state_id, self.generation) = (state_id, generation);
-                self.directory_identity = directory_identity.to_vec();
-            }
+            Record::Start { state_id, generation } => (self.state_id, self.generation) = (state_id, generation),
             Record::Horizons { revocations, evictions } => {
                 self.revocations.horizon = self.revocations.horizon.max(revocations);
                 self.evictions.horizon = self.evictions.horizon.max(evictions);
@@ -96,20 +100,19 @@ impl Contents {
         self.revocations.len() + self.evictions.len()
     }
 
-    /// Returns a file of one block.
+    /// Returns a file of one block, which still needs [`set_file_identity`].
     pub fn encode_file(&self) -> (Vec<u8>, FileEnd) {
-        let Self { state_id, ref directory_identity, generation, high_water_mark, ref revocations, ref evictions } =
-            *self;
+        let Self { state_id, generation, high_water_mark, ref revocations, ref evictions } = *self;
         let summary = [
-            Record::Identity { state_id, directory_identity, generation },
+            Record::Start { state_id, generation },
             Record::Horizons { revocations: revocations.horizon, evictions: evictions.horizon },
             Record::HighWaterMark(high_water_mark),
         ];
         let revocations = revocations.iter().map(|(revoker, entry)| Record::Revocation { revoker, entry });
         let evictions = evictions.iter().map(|(peer, entry)| Record::Eviction { peer, entry });
-        let mut end = FileEnd { length: encode_header(0).len(), ..FileEnd::default() };
+        let mut end = FileEnd { length: encode_header(0).len() + IDENTITY_BYTES, ..FileEnd::default() };
         let block = end.append_block(summary.into_iter().chain(revocations).chain(evictions));
-        ([end.encode_header(), block].concat(), end)
+        ([end.encode_header(), vec![0; IDENTITY_BYTES], block].concat(), end)
     }
 }
 
@@ -123,7 +126,7 @@ pub(super) struct FileEnd {
 
 impl FileEnd {
     /// Returns the bytes of the block.
-    pub fn append_block<'a>(&mut self, records: impl Iterator<Item = Record<'a>>) -> Vec<u8> {
+    pub fn append_block(&mut self, records: impl Iterator<Item = Record>) -> Vec<u8> {
         let mut block = vec![0; LENGTH_BYTES];
         self.record_count += records.map(|record| record.encode(&mut block)).fold(0, |count, ()| count + 1);
         let (length, records) = block.split_at_mut(LENGTH_BYTES);
@@ -138,6 +141,16 @@ impl FileEnd {
     pub fn encode_header(&self) -> Vec<u8> {
         encode_header(self.length as u64)
     }
+}
+
+/// Completes the bytes that replace a state directory's file. `identity` must differ for any copy of that file.
+pub fn set_file_identity(file: &mut [u8], identity: &[u8]) {
+    file[encode_header(0).len()..][..IDENTITY_BYTES].copy_from_slice(&encode_identity(identity));
+}
+
+fn encode_identity(identity: &[u8]) -> Vec<u8> {
+    let hash = compute_checksum(&Tag::default(), identity);
+    [hash, compute_checksum(&Tag::default(), &hash)].concat()
 }
 
 fn encode_header(committed_length: u64) -> Vec<u8> {

@@ -17,7 +17,10 @@ impl StateWrite {
     pub(in crate::rpc) fn apply_to(&self, file: &mut Vec<u8>) {
         file.truncate(if self.header.is_some() { usize::MAX } else { 0 });
         file.extend(&self.bytes);
-        self.header.iter().for_each(|header| file[..header.len()].copy_from_slice(header));
+        match &self.header {
+            Some(header) => file[..header.len()].copy_from_slice(header),
+            None => set_file_identity(file, b"identity"),
+        }
     }
 }
 
@@ -30,7 +33,10 @@ struct Host {
 impl Host {
     fn start(file: Option<&[u8]>, wall_time: Duration, config: &Config) -> Result<Self, StateFileError> {
         let (key, entropy) = (NodeKey::from_bytes([1; 32]), Entropy::from_seed([2; 32]));
-        let mut host = Self { state: StoredState::open(file, b"identity", &key, config, entropy)?, file: Vec::new() };
+        let mut host = Self {
+            state: StoredState::open(file.map(|file| (file, &b"identity"[..])), &key, config, entropy)?,
+            file: Vec::new(),
+        };
         host.state.advance_wall_clock(Time::ZERO, wall_time);
         host.write_changes();
         Ok(host)
@@ -173,7 +179,8 @@ fn extend_no_gift_by_a_clock_that_was_set_back() {
 #[test]
 fn add_no_wait_for_the_lock_to_the_wall_clock() {
     let (key, entropy, now) = (NodeKey::from_bytes([1; 32]), Entropy::from_seed([2; 32]), Time::ZERO + HOUR);
-    let state = StoredState::open(Some(&Host::create().file), b"identity", &key, &Config::default(), entropy).unwrap();
+    let state =
+        StoredState::open(Some((&Host::create().file, b"identity")), &key, &Config::default(), entropy).unwrap();
     state.advance_wall_clock(now, START);
     assert_eq!(state.start_period(now).started_at, START);
 }

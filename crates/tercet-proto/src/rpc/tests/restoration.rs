@@ -19,10 +19,15 @@ struct Cluster {
 }
 
 fn open_state(file: Option<&[u8]>, config: &Config, now: Time) -> (Arc<StoredState>, Vec<u8>) {
-    let state =
-        StoredState::open(file, &[], &NodeKey::from_bytes([HOST as u8; 32]), config, Entropy::from_seed([0; 32]));
+    let state = StoredState::open(
+        file.map(|file| (file, &b"identity"[..])),
+        &NodeKey::from_bytes([HOST as u8; 32]),
+        config,
+        Entropy::from_seed([0; 32]),
+    );
     let state = Arc::new(state.unwrap());
-    let file = state.poll_write(now).unwrap().bytes;
+    let mut file = Vec::new();
+    state.poll_write(now).unwrap().apply_to(&mut file);
     (state, file)
 }
 

@@ -78,19 +78,24 @@ pub trait Platform: Debug + Send + Sync {
     }
 }
 
+/// The file of a [`StateDirectory`].
+pub struct StateFile {
+    /// Its contents.
+    pub bytes: Vec<u8>,
+    /// It stays the same across starts, and differs for a copy of the file or of its directory.
+    pub identity: Vec<u8>,
+}
+
 /// A locked directory with one file. Dropping it releases the lock. The node has one operation under way at a time.
 pub trait StateDirectory: Send + Sync {
-    /// Returns bytes that are the same at each start, and differ for a copy of the directory.
-    fn get_identity(&self) -> Vec<u8>;
-
     /// Reads the file, if it exists.
-    fn read(&self) -> BoxFuture<io::Result<Option<Vec<u8>>>>;
+    fn read(&self) -> BoxFuture<io::Result<Option<StateFile>>>;
 
     /// Durably appends to the file, which [`replace`](Self::replace) has written. A crash or an error can leave any prefix.
     /// Then overwrites the start of the file with `header`, which is shorter than a sector, and which a power loss may undo.
     fn append(&self, bytes: Vec<u8>, header: Vec<u8>) -> BoxFuture<io::Result<()>>;
 
-    /// Atomically and durably creates or replaces the file.
+    /// Atomically and durably creates or replaces the file, after [`tercet_proto::set_file_identity`] with the new one's.
     fn replace(&self, bytes: Vec<u8>) -> BoxFuture<io::Result<()>>;
 }
 

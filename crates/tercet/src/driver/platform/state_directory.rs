@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{DirBuilder, File, Metadata, OpenOptions};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 use scopeguard::ScopeGuard;
 
-use super::{BoxFuture, StateDirectory};
+use super::{BoxFuture, StateDirectory, StateFile};
 
 const LOCK_FILE: &str = "lock";
 const STATE_FILE: &str = "state";
@@ -33,7 +33,6 @@ pub(super) struct LockedDirectory(Arc<Files>);
 /// The fields are dropped in order.
 struct Files {
     path: PathBuf,
-    identity: Vec<u8>,
     directory: File,
     /// Present from the first replacement on. Appends then need no free descriptor.
     state: Mutex<Option<File>>,
@@ -53,12 +52,7 @@ impl LockedDirectory {
         let _registration = scopeguard::guard(id, (|id| _ = LOCKED_DIRECTORIES.lock().remove(&id)) as fn(FileId));
         let lock = create_options().open(path.join(LOCK_FILE)).map_err(name_file(LOCK_FILE))?;
         lock_file(&lock)?;
-        // A device number can change at a reboot. A copy has another inode, or a reused one with a later birth time.
-        let metadata = lock.metadata()?;
-        let birth_time =
-            metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-        let identity = [&metadata.ino().to_be_bytes()[..], &birth_time.as_nanos().to_be_bytes()].concat();
-        Ok(Self(Arc::new(Files { path, identity, directory, state: Mutex::default(), lock, _registration })))
+        Ok(Self(Arc::new(Files { path, directory, state: Mutex::default(), lock, _registration })))
     }
 
     fn run_blocking<T: Send + 'static>(
@@ -72,15 +66,30 @@ impl LockedDirectory {
     }
 }
 
-impl StateDirectory for LockedDirectory {
-    fn get_identity(&self) -> Vec<u8> {
-        self.0.identity.clone()
+impl Files {
+    /// A copy has another inode, or a reused one with a later birth time. A device number can change at a reboot.
+    fn read_identity(&self, state: &File) -> io::Result<Vec<u8>> {
+        let mut identity = Vec::new();
+        for file in [&self.directory, &self.lock, state] {
+            let metadata = file.metadata()?;
+            let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+            identity.extend(metadata.ino().to_be_bytes());
+            identity.extend(birth_time.unwrap_or_default().as_nanos().to_be_bytes());
+        }
+        Ok(identity)
     }
+}
 
-    fn read(&self) -> BoxFuture<io::Result<Option<Vec<u8>>>> {
-        self.run_blocking(|files| match std::fs::read(files.path.join(STATE_FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            result => result.map(Some),
+impl StateDirectory for LockedDirectory {
+    fn read(&self) -> BoxFuture<io::Result<Option<StateFile>>> {
+        self.run_blocking(|files| {
+            let mut file = match File::open(files.path.join(STATE_FILE)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+                result => result?,
+            };
+            let mut bytes = Vec::new();
+            file.read_to_end(&mut bytes)?;
+            Ok(Some(StateFile { bytes, identity: files.read_identity(&file)? }))
         })
     }
 
@@ -98,10 +107,11 @@ impl StateDirectory for LockedDirectory {
         })
     }
 
-    fn replace(&self, bytes: Vec<u8>) -> BoxFuture<io::Result<()>> {
+    fn replace(&self, mut bytes: Vec<u8>) -> BoxFuture<io::Result<()>> {
         self.run_blocking(move |files| {
             let new_path = files.path.join(NEW_STATE_FILE);
             let mut file = create_options().truncate(true).open(&new_path)?;
+            tercet_proto::set_file_identity(&mut bytes, &files.read_identity(&file)?);
             file.write_all(&bytes)?;
             file.sync_all()?;
             std::fs::rename(new_path, files.path.join(STATE_FILE))?;

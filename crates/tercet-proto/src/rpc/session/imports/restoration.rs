@@ -20,6 +20,7 @@ const MAX_TRUSTED_SILENCE: Duration = scale(PROBE_INTERVAL, 2, 1);
 /// Without an address, the host cannot be dialled again.
 pub(super) fn store_credential(context: &mut Context, frame: CredentialFrame) -> Option<()> {
     let CredentialFrame { identifier, key, fingerprint, generation, lifetime } = frame;
+    let lifetime = lifetime.min(context.config().restore_token_lifetime);
     let info = context.peer.info()?;
     let addresses = context.peer.dial.as_ref().map_or(&info.addresses, |dial| &dial.addresses);
     let credential = HostCredential {
@@ -28,7 +29,8 @@ pub(super) fn store_credential(context: &mut Context, frame: CredentialFrame) ->
         addresses: Some(addresses.clone()).filter(|addresses| !addresses.is_empty())?,
         identifier: CredentialIdentifier::Restoration(identifier).encode_to_vec(),
         key,
-        expiry: context.now() + lifetime.min(context.config().restore_token_lifetime),
+        lifetime,
+        expiry: context.now() + lifetime,
     };
     context.peer.extras.credential = Some(Arc::new(credential));
     Some(())
