@@ -100,6 +100,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [disk-and-descriptors](decisions/streams/disk-and-descriptors.md) | One `fdatasync` at a time runs beside the writes, with a window that follows the disk's measured rate. One semaphore type, of which a peer gets at most twice the free permits, shares both the descriptors and the blocking threads. |
 | [foreign-delay](decisions/streams/foreign-delay.md) | A drain measures the delay that others cause, and transfers keep their own queue above it. |
 | [link-rate](decisions/streams/link-rate.md) | Distant sessions take their distance from a nearby peer for a queue. A node with `link_mbit_per_s` corrects that guess, which lets `workloads/distant.toml` pass; without the setting the correction made other stampedes worse, so the defect remains there (K62). |
+| [memory-pools](decisions/streams/memory-pools.md) | Outgoing bytes, arguments and results have pools with a minimum and one queue each, and a receiver can discard a partial payload and request it again. That closes K8, K9, K10, K19 and K20 between nodes of this release, at no cost to a small call. It replaces the special cases, but the code is about 450 lines longer. |
 | [next-scheduler](decisions/streams/next-scheduler.md) | The known causes were fixed inside the existing scheduler, which therefore grew. The next steps are several connections for a session, longer grants, and a replacement of the fallback regime; none of them is built. |
 | [payload-priority](decisions/streams/payload-priority.md) | A payload precedes streams in the scheduler and on its connection. |
 | [pool-fairness](decisions/streams/pool-fairness.md) | Waiting in the kernel's accept queue. Replaced by connection-slots. |
@@ -413,7 +414,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [nested-result-deadlock](bugs/payload-memory/nested-result-deadlock.md) | Running calls and their nested results waited for each other's memory |
 | [one-way-callers-memory](bugs/payload-memory/one-way-callers-memory.md) | Callers that received nothing kept a host's memory full |
 | [overdraft-closes-others](bugs/payload-memory/overdraft-closes-others.md) | A full node closed a healthy session |
-| [paused-peer-of-full-node](bugs/payload-memory/paused-peer-of-full-node.md) | A short pause of a caller lost its large calls at a full host (partly open) |
+| [paused-peer-of-full-node](bugs/payload-memory/paused-peer-of-full-node.md) | A short pause of a caller lost its large calls at a full host |
 | [queued-result-of-dead-host](bugs/payload-memory/queued-result-of-dead-host.md) | A call whose result waited behind another from a dead host timed out late |
 | [reply-memory](bugs/payload-memory/reply-memory.md) | Results with a reference escaped their session's limit |
 | [result-memory](bugs/payload-memory/result-memory.md) | Python results were copied beyond their session's share of memory |

@@ -12,3 +12,5 @@ cannot deadlock, and they lose nothing to arguments that wait for running calls.
 **Rejected.** Pausing results behind any old argument. A host that running calls have filled would then receive their results one at a time.
 
 **Test.** `receive_arguments_while_later_results_keep_the_node_full`, `keep_the_reserve_for_results_while_arguments_wait_for_running_calls`.
+
+**Later.** [Memory pools](../../decisions/streams/memory-pools.md) replaced this mechanism, and closed what was open between nodes of the new release.

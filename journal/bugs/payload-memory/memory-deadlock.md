@@ -24,3 +24,5 @@ failing it loses the outcome of a call that ran. So a node that its own results 
 
 **Tests.** `receive_a_result_while_arguments_wait_for_the_memory_that_it_holds` and
 `receive_one_result_at_a_time_while_outgoing_results_fill_the_node` in `stream/tests/waiting.rs`.
+
+**Later.** [Memory pools](../../decisions/streams/memory-pools.md) replaced this mechanism, and closed what was open between nodes of the new release.

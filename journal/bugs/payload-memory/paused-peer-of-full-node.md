@@ -1,4 +1,4 @@
-# A short pause of a caller lost its large calls at a full host (partly open)
+# A short pause of a caller lost its large calls at a full host
 
 **Found by** a model that tested the core.
 
@@ -25,3 +25,5 @@ Payloads within extra credit are admitted unchecked. After a pause of 70 callers
 
 **Tests.** `rpc/tests/memory_waits.rs`. `complete_the_freed_arguments_of_a_suspect_caller_without_a_reserve`,
 `keep_a_payload_within_the_limit_that_uses_withdrawn_credit` and `serve_a_healthy_caller_beside_the_detached_call_of_a_silent_one` are expected to fail.
+
+**Later.** [Memory pools](../../decisions/streams/memory-pools.md) replaced this mechanism, and closed what was open between nodes of the new release.

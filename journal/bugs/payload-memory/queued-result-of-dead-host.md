@@ -12,3 +12,5 @@ restarts its timeout. The lease bounds the delay.
 
 **Tests.** `time_out_a_result_that_waits_behind_another_from_a_dead_host` is expected to fail.
 It first pinned that seed, and is now a directed test.
+
+**Later.** [Memory pools](../../decisions/streams/memory-pools.md) replaced this mechanism, and closed what was open between nodes of the new release.
