@@ -142,11 +142,6 @@ impl RecordReader {
         }
     }
 
-    /// Whether it has only a part of a session's packet. `handle_records` then needs to learn only of a slow arrival.
-    pub fn is_incomplete(&self) -> bool {
-        self.key.is_some() && self.packets.is_empty()
-    }
-
     /// Frees the buffer unless it holds more than the start of a packet. Call it before a wait.
     pub fn shrink(&mut self) {
         if self.buffer.len() <= READ_AHEAD_BYTES {

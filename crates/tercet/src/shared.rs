@@ -16,7 +16,7 @@ use tercet_proto::{
 use tokio::sync::{Notify, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
-use crate::driver::{ConnectionState, Executor, Gates, Handlers, Mailbox, NextStep, ObjectTable, deliver_final_events};
+use crate::driver::{ConnectionState, Executor, Gates, Handlers, Mailbox, ObjectTable, deliver_final_events};
 use crate::log_writer::write_on_thread;
 use crate::node::WeakNode;
 use crate::partition_lock::PartitionLock;
@@ -63,8 +63,6 @@ pub(crate) struct State {
     pub is_stopped: bool,
     /// When the first change since the driver's previous iteration has notified it.
     pub notified_at: Option<Time>,
-    /// When the driver runs without a notification.
-    pub driver_deadline: Option<Time>,
     pub calls: CallTable,
     pub reference_waiters: FxHashMap<ReferenceId, Arc<Notify>>,
     pub revocations: FxHashMap<RevokerId, Vec<oneshot::Sender<Result<(), ReferenceError>>>>,
@@ -85,7 +83,6 @@ impl Shared {
                 endpoint,
                 is_stopped: false,
                 notified_at: None,
-                driver_deadline: None,
                 calls: CallTable::default(),
                 reference_waiters: FxHashMap::default(),
                 revocations: FxHashMap::default(),
@@ -163,21 +160,15 @@ impl Shared {
     /// Applies a change to the endpoint, and wakes the driver to act on it. The output is dropped without the lock.
     pub(crate) fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
         let (mut state, now) = self.lock_and_set_time();
-        let output = change(&mut state);
-        self.notify_driver(state, now);
-        output
-    }
-
-    /// Unlocks the state after a change at time `now`.
-    #[inline]
-    pub(crate) fn notify_driver(self: &Arc<Self>, mut state: StateGuard<'_>, now: Time) {
         state.notified_at.get_or_insert(now);
+        let output = change(&mut state);
         if state.is_stopped {
             deliver_final_events(&WeakNode::for_stopped_partition(self), state);
         } else {
             drop(state);
             self.mailbox.notify();
         }
+        output
     }
 
     /// Runs an operation on stream `id`, and registers `waker` for the stream's next event.
@@ -185,13 +176,11 @@ impl Shared {
         self: &Arc<Self>,
         id: StreamId,
         waker: &Waker,
-        next_step: NextStep,
         operation: impl FnOnce(&mut Endpoint) -> Poll<T>,
     ) -> Poll<T> {
         // Cloning and dropping a waker can run user code.
         let waker = waker.clone();
-        self.update_transfer(next_step, |state| (state.stream_wakers.insert(id, waker), operation(&mut state.endpoint)))
-            .1
+        self.update(|state| (state.stream_wakers.insert(id, waker), operation(&mut state.endpoint))).1
     }
 
     pub(crate) fn close_stream(self: &Arc<Self>, id: StreamId) {

@@ -106,11 +106,6 @@ impl Link {
         }
     }
 
-    /// Whether streams use a connection, and no message waits that later ones could share a packet with.
-    pub fn sends_only_on_connections(&self) -> bool {
-        self.connection.is_validated() && !(self.avoids_connection() || self.sender.messages.has_data())
-    }
-
     /// Whether evicting the connection would interrupt nothing.
     pub(super) fn is_idle(&self) -> bool {
         !(self.sender.has_streams() || self.receiver.has_streams() || self.sender.messages.has_data())

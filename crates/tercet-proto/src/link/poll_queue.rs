@@ -53,10 +53,6 @@ impl PollQueue {
         self.responses.pop_front().or_else(|| self.gifts.pop_front()).or_else(|| self.requests.pop_front())
     }
 
-    pub fn peek(&self) -> Option<SessionKey> {
-        self.responses.front().or(self.gifts.front()).or(self.requests.front()).copied()
-    }
-
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.responses.is_empty() && self.gifts.is_empty() && self.requests.is_empty()

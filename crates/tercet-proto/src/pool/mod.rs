@@ -366,12 +366,6 @@ impl Pool {
         self.io_events.pop_front()
     }
 
-    #[inline]
-    pub fn poll_writable(&mut self) -> Option<ConnectionId> {
-        let &IoEvent::Writable(id) = self.io_events.front()? else { return None };
-        self.io_events.pop_front().map(|_| id)
-    }
-
     fn start_queued_dials(&mut self, now: Time) {
         while self.slots.count_free(SlotKind::FallbackDial) > 0
             && let Some(id) = self.queued_dials.pop(self.slots.compute_capacity(SlotKind::FallbackDial))

@@ -6,21 +6,17 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use tercet_proto::{ConnectionId, Record, RecordReader, Time};
+use tercet_proto::{ConnectionId, Record, RecordReader};
 use tokio::sync::Notify;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::NextStep;
 use super::bulk::{Budget, QUANTUM_BYTES};
 use super::platform::StreamSocket;
 use crate::shared::{Shared, State};
 
 /// Covers what streams write after one pass of their own gate.
 const UNGATED_WRITE_BYTES: usize = 3 * QUANTUM_BYTES;
-/// How often the endpoint learns of the bytes of an incomplete packet.
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
 thread_local! {
     /// The buffer for encrypted records. A connection holds it only during a write, so an idle one has no buffer.
@@ -29,7 +25,7 @@ thread_local! {
 
 /// The driver's handle to a connection. Dropping it aborts the connection.
 pub(crate) struct ConnectionState {
-    pub(super) writable: Arc<Notify>,
+    writable: Arc<Notify>,
     is_shutdown_requested: bool,
     _abort_guard: DropGuard,
 }
@@ -87,13 +83,8 @@ impl Connection {
         tokio::try_join!(self.read_records(socket, reader), self.write_records(socket)).map(drop)
     }
 
-    fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        self.shared.update_transfer(NextStep::LibraryCode, change)
-    }
-
     async fn read_records(&self, socket: &dyn StreamSocket, mut reader: RecordReader) -> io::Result<()> {
         let mut budget = self.shared.gates.connections.create_budget(0);
-        let mut reported_at = Time::ZERO;
         loop {
             poll_fn(|context| socket.poll_readable(context)).await?;
             budget.acquire().await;
@@ -101,11 +92,7 @@ impl Connection {
                 Ok(0) => break,
                 Ok(length) => {
                     reader.decrypt();
-                    let now = self.shared.runtime.now();
-                    if !reader.is_incomplete() || now >= reported_at + PROGRESS_INTERVAL {
-                        reported_at = now;
-                        self.update(|state| state.endpoint.connection(self.id).handle_records(&mut reader));
-                    }
+                    self.shared.update(|state| state.endpoint.connection(self.id).handle_records(&mut reader));
                     budget.record_operation(length);
                     if budget.is_exhausted() {
                         reader.shrink();
@@ -141,7 +128,7 @@ impl Connection {
     async fn wait_for_record(&self, budget: &mut Budget<'_>) -> Option<Record> {
         while !self.is_read_closed.load(Relaxed) {
             budget.acquire().await;
-            let (record, is_shutdown_requested) = self.update(|state| {
+            let (record, is_shutdown_requested) = self.shared.update(|state| {
                 let is_shutdown_requested = state.connections.get(&self.id).is_none_or(|own| own.is_shutdown_requested);
                 (state.endpoint.connection(self.id).poll_record(), is_shutdown_requested)
             });

@@ -32,7 +32,6 @@ mod starvation;
 mod supervisor;
 mod throttled;
 mod timer;
-mod transfer;
 mod turn;
 mod watchdog;
 mod yielded;
@@ -72,7 +71,6 @@ pub use self::supervisor::ShutdownReport;
 pub(crate) use self::supervisor::Supervisor;
 pub(crate) use self::throttled::reserve_result;
 use self::timer::Timer;
-pub(crate) use self::transfer::NextStep;
 use self::turn::Turn;
 use self::watchdog::Heartbeat;
 use crate::node::WeakNode;
@@ -285,7 +283,6 @@ impl Driver {
         }
         let spare_key_deadline = self.maintenance.compute_due_keys(&mut state.endpoint, now, is_busy);
         self.deadline = state.endpoint.poll_timeout().into_iter().chain(spare_key_deadline).min();
-        state.driver_deadline = self.deadline;
         let has_woken_partition = self.shared.mailbox.send_messages(&mut state.endpoint);
         let is_draining = matches!(state.endpoint.phase(), Phase::Draining | Phase::ShuttingDown);
         let is_closed = state.is_stopped || state.endpoint.is_closed();

@@ -12,7 +12,6 @@ use tokio::task::coop;
 
 use super::{Caller, relay};
 use crate::context::ParentWatch;
-use crate::driver::NextStep;
 use crate::{Node, StreamError};
 
 /// How often a reader that is slow to use a chunk reports its progress.
@@ -42,18 +41,15 @@ impl Receiver {
     pub(super) fn poll_chunk(self: &Arc<Self>, context: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
         let budget = ready!(coop::poll_proceed(context));
         let (Self { node, id, parent, .. }, stays_open) = (&**self, relay::keeps_ended_stream());
-        let result =
-            match parent.get().map(|parent| parent.lock().poll_cancelled(context)) {
-                Some(Poll::Ready(())) => {
-                    Err(StreamError::Aborted("the call of the handler that reads it was cancelled".into()))
-                }
-                _ => ready!(node.shared().poll_stream(*id, context.waker(), NextStep::UserCode, |endpoint| {
-                    match stays_open {
-                        true => endpoint.stream(*id).read_without_closing(),
-                        false => endpoint.stream(*id).read(),
-                    }
-                })),
-            };
+        let result = match parent.get().map(|parent| parent.lock().poll_cancelled(context)) {
+            Some(Poll::Ready(())) => {
+                Err(StreamError::Aborted("the call of the handler that reads it was cancelled".into()))
+            }
+            _ => ready!(node.shared().poll_stream(*id, context.waker(), |endpoint| match stays_open {
+                true => endpoint.stream(*id).read_without_closing(),
+                false => endpoint.stream(*id).read(),
+            })),
+        };
         if stays_open && matches!(result, Ok(None)) {
             relay::keep_ended_stream(self.clone());
         }

@@ -14,7 +14,7 @@ use tokio::task::coop;
 use super::relay::Relay;
 use super::{ByteStream, Origin, Source};
 use crate::StreamError;
-use crate::driver::{Budget, NextStep, QUANTUM_BYTES};
+use crate::driver::{Budget, QUANTUM_BYTES};
 use crate::shared::Shared;
 
 impl ByteStream {
@@ -33,14 +33,7 @@ pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
         Source::Observed(observed) => (observed.0, Some(observed.1)),
         source => (source, None),
     };
-    let mut sender = Sender {
-        shared: shared.clone(),
-        id,
-        source,
-        unsent: Bytes::new(),
-        next_step: NextStep::UserCode,
-        relay: Relay::default(),
-    };
+    let mut sender = Sender { shared: shared.clone(), id, source, unsent: Bytes::new(), relay: Relay::default() };
     if let Some(observer) = observer {
         return drop(shared.runtime.spawn(sender.run_observed(observer)));
     }
@@ -63,7 +56,6 @@ struct Sender {
     id: StreamId,
     source: Source,
     unsent: Bytes,
-    next_step: NextStep,
     relay: Relay,
 }
 
@@ -73,17 +65,13 @@ impl Sender {
         // A finished stream has no capacity, and fails once its receiver has stopped it.
         let Self { shared, id, .. } = &self;
         let end = poll_fn(|context| {
-            shared
-                .poll_stream(*id, context.waker(), NextStep::UserCode, |endpoint| endpoint.stream(*id).poll_capacity())
+            shared.poll_stream(*id, context.waker(), |endpoint| endpoint.stream(*id).poll_capacity())
         });
         _ = end.await.map_err(|error| observer.send(error));
     }
 
     async fn run(&mut self) {
         let shared = self.shared.clone();
-        if matches!(self.source.get_producer(), Source::Bytes(_) | Source::File(_)) {
-            self.next_step = NextStep::LibraryCode;
-        }
         let mut budget = shared.gates.sources.create_budget(QUANTUM_BYTES / 2);
         loop {
             let send = poll_fn(|context| {
@@ -102,12 +90,12 @@ impl Sender {
         context: &mut Context<'_>,
         budget: &mut Budget<'_>,
     ) -> Poll<Result<ControlFlow<()>, StreamError>> {
-        let Self { shared, id, source, unsent, next_step, relay } = self;
+        let Self { shared, id, source, unsent, relay } = self;
         let id = *id;
         relay.is_source_pending = false;
         loop {
             let progress = ready!(coop::poll_proceed(context));
-            let capacity = ready!(shared.poll_stream(id, context.waker(), *next_step, |endpoint| {
+            let capacity = ready!(shared.poll_stream(id, context.waker(), |endpoint| {
                 let is_last = !unsent.is_empty() && source.is_exhausted();
                 if !unsent.is_empty() {
                     ready!(endpoint.stream(id).write(unsent))?;

@@ -7,7 +7,6 @@ mod reference;
 mod request;
 mod sockets;
 mod stream;
-mod transfer;
 
 use std::sync::Arc;
 use std::task::Poll;

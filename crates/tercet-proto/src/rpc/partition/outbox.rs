@@ -133,10 +133,6 @@ impl<K: Key> UniqueQueue<K> {
         self.members.contains_key(key)
     }
 
-    pub fn peek(&self) -> Option<K> {
-        self.order.front().copied()
-    }
-
     pub fn pop(&mut self) -> Option<K> {
         self.order.pop_front().inspect(|&key| _ = self.members.remove(key))
     }
