@@ -1,5 +1,6 @@
 //! Writes a stream to a file, on the blocking pool.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::future::poll_fn;
 use std::io::{self, IoSlice, Write};
@@ -130,15 +131,20 @@ fn write_to_pipe(
     let can_poll =
         file.metadata()?.file_type().is_fifo() && fcntl_getfl(file)?.intersects(OFlags::WRONLY | OFlags::RDWR);
     let (mut reported_at, mut unread_bytes) = (Instant::now(), None);
-    let mut parts = batch.iter().flat_map(|chunk| chunk.chunks(PIPE_WRITE_BYTES)).peekable();
-    while parts.peek().is_some() {
+    let mut chunks = VecDeque::from_iter(batch.iter().map(|chunk| &chunk[..]));
+    while let Some(chunk) = chunks.front_mut() {
         let is_writable = !can_poll
             || rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(file, PollFlags::OUT)], Some(&timeout)))? > 0;
         cancellation.check_active()?;
-        let has_progress = match parts.next_if(|_| is_writable) {
-            Some(bytes) => file.write_all(bytes).map(|()| true)?,
+        let has_progress = if is_writable {
+            let length = chunk.len().min(if can_poll { count_free_bytes(file)? } else { PIPE_WRITE_BYTES });
+            file.write_all(&chunk[..length])?;
+            *chunk = &chunk[length..];
+            chunks.pop_front_if(|chunk| chunk.is_empty());
+            true
+        } else {
             // A pipe becomes writable only once a whole page was read.
-            None => std::mem::replace(&mut unread_bytes, rustix::io::ioctl_fionread(file).ok()) != unread_bytes,
+            std::mem::replace(&mut unread_bytes, rustix::io::ioctl_fionread(file).ok()) != unread_bytes
         };
         if has_progress && reported_at.elapsed() >= REPORT_INTERVAL {
             reported_at = Instant::now();
@@ -146,4 +152,21 @@ fn write_to_pipe(
         }
     }
     Ok(())
+}
+
+/// Returns how many bytes a writable pipe takes without blocking.
+#[cfg(target_os = "linux")]
+fn count_free_bytes(pipe: &File) -> io::Result<usize> {
+    // Two adjacent pages hold more than one page of bytes, except the first, which may be partly read.
+    let used_bytes = match rustix::io::ioctl_fionread(pipe)? as usize {
+        0 => 0,
+        unread_bytes => 2 * unread_bytes + 2 * rustix::param::page_size(),
+    };
+    let free_bytes = rustix::pipe::fcntl_getpipe_size(pipe)?.saturating_sub(used_bytes);
+    Ok((free_bytes - free_bytes % PIPE_WRITE_BYTES).max(PIPE_WRITE_BYTES))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn count_free_bytes(_: &File) -> io::Result<usize> {
+    Ok(PIPE_WRITE_BYTES)
 }
