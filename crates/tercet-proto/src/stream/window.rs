@@ -10,6 +10,8 @@ use crate::config::MIB;
 const GROWTH_FACTOR: usize = 16;
 /// Enough for full records on a short path. A window grows further only while round trips limit it.
 pub(super) const BULK_WINDOW_BYTES: usize = 2 * MIB;
+/// What the tasks of two busy nodes add to the round trip of credit.
+const CREDIT_DELAY: Duration = Duration::from_millis(1);
 /// Only reads count as progress, so a reader that pauses for this long gets small chunks again.
 const SLOW_READ_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -51,7 +53,7 @@ impl Window {
     #[inline]
     pub fn compute_demand(&self, context: &StreamContext, consumed_bytes: u64) -> usize {
         let (elapsed, lifetime) = (context.link.now() - self.resized_at, context.compute_credit_lifetime());
-        let is_window_limited = self.was_drained && elapsed < 2 * context.link.min_round_trip();
+        let is_window_limited = self.was_drained && elapsed < 2 * context.link.min_round_trip() + CREDIT_DELAY;
         let earned = consumed_bytes.clamp(MIN_WINDOW_BYTES as u64, (BULK_WINDOW_BYTES / GROWTH_FACTOR) as u64) as usize;
         let demand = (GROWTH_FACTOR * earned).max(self.size * if is_window_limited { 2 } else { 1 });
         // A reader that has only just started has no rate yet.

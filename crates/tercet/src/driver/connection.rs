@@ -6,17 +6,22 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Waker;
+use std::time::Duration;
 
-use tercet_proto::{ConnectionId, Record, RecordReader};
+use tercet_proto::{ConnectionId, Record, RecordReader, Time};
 use tokio::sync::Notify;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::bulk::{Budget, QUANTUM_BYTES};
 use super::platform::StreamSocket;
+use super::unsent_limit::UnsentLimit;
 use crate::shared::{Shared, State};
 
 /// Covers what streams write after one pass of their own gate.
 const UNGATED_WRITE_BYTES: usize = 3 * QUANTUM_BYTES;
+/// How often the endpoint learns of the bytes of an incomplete packet.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
 thread_local! {
     /// The buffer for encrypted records. A connection holds it only during a write, so an idle one has no buffer.
@@ -85,6 +90,7 @@ impl Connection {
 
     async fn read_records(&self, socket: &dyn StreamSocket, mut reader: RecordReader) -> io::Result<()> {
         let mut budget = self.shared.gates.connections.create_budget(0);
+        let mut reported_at = Time::ZERO;
         loop {
             poll_fn(|context| socket.poll_readable(context)).await?;
             budget.acquire().await;
@@ -92,7 +98,11 @@ impl Connection {
                 Ok(0) => break,
                 Ok(length) => {
                     reader.decrypt();
-                    self.shared.update(|state| state.endpoint.connection(self.id).handle_records(&mut reader));
+                    let now = self.shared.runtime.now();
+                    if !reader.is_incomplete() || now >= reported_at + PROGRESS_INTERVAL {
+                        reported_at = now;
+                        self.deliver_records(&mut reader);
+                    }
                     budget.record_operation(length);
                     if budget.is_exhausted() {
                         reader.shrink();
@@ -110,16 +120,32 @@ impl Connection {
         Ok(())
     }
 
+    /// Wakes a stream's reader after the driver, so that it runs next on this thread, whose cache has the bytes.
+    fn deliver_records(&self, reader: &mut RecordReader) {
+        let waker = self.shared.update(|state| {
+            state.endpoint.connection(self.id).handle_records(reader);
+            state.endpoint.poll_ready_stream().and_then(|id| state.stream_wakers.remove(&id))
+        });
+        waker.into_iter().for_each(Waker::wake);
+    }
+
     async fn write_records(&self, socket: &dyn StreamSocket) -> io::Result<()> {
         let mut budget = self.shared.gates.connections.create_budget(UNGATED_WRITE_BYTES);
+        let mut unsent_limit = UnsentLimit::default();
         while let Some(record) = self.wait_for_record(&mut budget).await {
-            let mut buffer = RECORD_BUFFER.take();
-            let mut bytes = record.seal(&mut buffer);
-            budget.record_operation(bytes.len());
-            while !bytes.is_empty() {
-                bytes = &bytes[poll_fn(|context| socket.poll_write(context, bytes)).await?..];
+            for part in record.into_parts() {
+                budget.acquire().await;
+                let mut buffer = RECORD_BUFFER.take();
+                let mut bytes = part.seal(&mut buffer);
+                budget.record_operation(bytes.len());
+                if let Some(byte_count) = unsent_limit.record_write(self.shared.runtime.now(), bytes.len()) {
+                    socket.set_unsent_limit(byte_count);
+                }
+                while !bytes.is_empty() {
+                    bytes = &bytes[poll_fn(|context| socket.poll_write(context, bytes)).await?..];
+                }
+                RECORD_BUFFER.set(buffer);
             }
-            RECORD_BUFFER.set(buffer);
         }
         socket.shutdown()
     }

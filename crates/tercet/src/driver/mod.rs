@@ -33,6 +33,7 @@ mod supervisor;
 mod throttled;
 mod timer;
 mod turn;
+mod unsent_limit;
 mod watchdog;
 mod yielded;
 

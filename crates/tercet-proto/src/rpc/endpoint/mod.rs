@@ -176,6 +176,11 @@ impl Endpoint {
         Some(event)
     }
 
+    /// Takes the next [`Event::StreamReady`] out of turn.
+    pub fn poll_ready_stream(&mut self) -> Option<StreamId> {
+        self.0.tables.streams.pop_ready()
+    }
+
     /// Returns the next message for another partition, with that partition's index.
     pub fn poll_partition_message(&mut self) -> Option<(usize, PartitionMessage)> {
         self.0.tables.outbox.remote_messages.pop_front()

@@ -169,6 +169,9 @@ pub trait StreamSocket: Send + Sync {
     /// Writes a prefix of `bytes`, and returns its length.
     fn poll_write(&self, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>>;
 
+    /// Makes writes wait while the kernel holds `byte_count` unsent bytes.
+    fn set_unsent_limit(&self, _byte_count: usize) {}
+
     /// Closes the write half.
     fn shutdown(&self) -> io::Result<()>;
 }

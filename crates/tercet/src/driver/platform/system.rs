@@ -18,6 +18,7 @@ use super::resolver::{Resolver, look_up_host};
 use super::udp::UdpSocket;
 use super::{BoxFuture, Listener, Platform, Sockets, StreamSocket};
 use crate::Config;
+use crate::driver::unsent_limit::MIN_UNSENT_BYTES;
 
 const ACCEPT_QUEUE_LENGTH: i32 = 4096;
 /// An ephemeral TCP port can be in use for UDP.
@@ -166,9 +167,7 @@ fn create_dialing_socket(address: SocketAddr, source_ip: Option<IpAddr>) -> io::
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn StreamSocket>> {
     report_socket(&stream);
     stream.set_nodelay(true)?;
-    // Bytes that wait in the endpoint, unlike those in the kernel, can be overtaken by small calls.
-    #[cfg(target_os = "linux")]
-    SockRef::from(&stream).set_tcp_notsent_lowat(64 * 1024)?;
+    stream.set_unsent_limit(MIN_UNSENT_BYTES);
     Ok(Box::new(stream))
 }
 
@@ -196,6 +195,11 @@ impl StreamSocket for TcpStream {
                 result => return Poll::Ready(result),
             }
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn set_unsent_limit(&self, byte_count: usize) {
+        _ = SockRef::from(self).set_tcp_notsent_lowat(byte_count as u32);
     }
 
     fn shutdown(&self) -> io::Result<()> {
