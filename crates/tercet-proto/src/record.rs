@@ -14,7 +14,7 @@ use crate::crypto::keys::PacketKey;
 use crate::packet::{Header, SealedHeader};
 use crate::wire::{Malformed, Wire};
 
-/// The most channel bytes in one packet.
+/// The most channel bytes in one [`Record`].
 pub(crate) const MAX_RECORD_DATA_BYTES: usize = 256 * KIB;
 /// The most other bytes in a packet, and the largest packet on an unauthenticated connection.
 pub(crate) const MAX_CONTROL_BYTES: usize = 16 * KIB;
@@ -63,20 +63,6 @@ impl Record {
     pub(crate) fn push(&mut self, packet: RecordPacket) {
         self.length += PREFIX_BYTES + packet.len();
         self.packets.push(packet);
-    }
-
-    /// Splits it into parts that stay in the CPU's cache between their encryption and their write.
-    pub fn into_parts(self) -> impl Iterator<Item = Self> {
-        let mut packets = self.packets.into_iter();
-        std::iter::from_fn(move || {
-            let mut part = Self::from(packets.next()?);
-            while part.len() < MAX_RECORD_DATA_BYTES - MAX_CONTROL_BYTES
-                && let Some(packet) = packets.next()
-            {
-                part.push(packet);
-            }
-            Some(part)
-        })
     }
 
     /// Encrypts into `scratch`, which grows as needed, and returns the bytes to write.

@@ -19,9 +19,6 @@ const MIN_BODY_BYTES: usize = 4 * KIB;
 
 /// The longest that a record should occupy its connection.
 const MAX_WRITE_DURATION: Duration = Duration::from_millis(50);
-/// A connection that is this fast gets several full packets in a record, since each poll costs a pass of the driver.
-const MAX_BATCH_DURATION: Duration = Duration::from_millis(2);
-const MAX_BATCH_BYTES: usize = 4 * MAX_RECORD_DATA_BYTES;
 
 /// The size of a connection's records. Nothing overtakes a record, and its bytes count only once all have arrived, so a
 /// slow connection gets small ones.
@@ -38,10 +35,7 @@ impl RecordSizer {
     fn finish_write(&mut self, now: Time) -> usize {
         self.max_bytes = match self.write.take() {
             Some((start, _)) if now - start > MAX_WRITE_DURATION => MIN_SHARED_BYTES,
-            Some((start, length)) if now - start > MAX_BATCH_DURATION => {
-                MAX_RECORD_DATA_BYTES.min(self.max_bytes + length / 2)
-            }
-            Some((_, length)) => MAX_BATCH_BYTES.min(self.max_bytes + length / 2),
+            Some((_, length)) => MAX_RECORD_DATA_BYTES.min(self.max_bytes + length / 2),
             None => self.max_bytes,
         };
         self.max_bytes
@@ -56,15 +50,14 @@ impl Link {
         self.balance_streams();
         let mut record = Record::default();
         let max_bytes = self.connection.get_activity(carrier).record_sizer.finish_write(transport.now);
-        let capacity = max_bytes.min(MAX_RECORD_DATA_BYTES);
         while record.len() + MIN_BODY_BYTES < max_bytes {
             match carrier {
-                None if self.has_record(transport.now) => self.push_primary_packet(transport, &mut record, capacity),
+                None if self.has_record(transport.now) => self.push_primary_packet(transport, &mut record, max_bytes),
                 Some(id)
                     if self.connection.get_activity(carrier).has_secondary_frame()
                         || self.sender.has_secondary_data(id) =>
                 {
-                    record.push(self.create_record_packet(transport, carrier, capacity))
+                    record.push(self.create_record_packet(transport, carrier, max_bytes))
                 }
                 _ => break,
             }
@@ -155,12 +148,9 @@ mod tests {
 
     #[test]
     fn size_records_by_the_rate_of_their_connection() {
-        for (bytes_per_millisecond, expected) in [
-            (100, 16 * KIB..=16 * KIB),
-            (1000, 16 * KIB..=75_000),
-            (10_000, 256 * KIB..=256 * KIB),
-            (1_000_000, 256 * KIB..=1024 * KIB),
-        ] {
+        for (bytes_per_millisecond, expected) in
+            [(100, 16 * KIB..=16 * KIB), (1000, 16 * KIB..=75_000), (10_000, 256 * KIB..=256 * KIB)]
+        {
             let (mut sizer, mut now) = (RecordSizer::INITIAL, Time::ZERO);
             for index in 0..20 {
                 let length = sizer.finish_write(now);

@@ -133,19 +133,16 @@ impl Connection {
         let mut budget = self.shared.gates.connections.create_budget(UNGATED_WRITE_BYTES);
         let mut unsent_limit = UnsentLimit::default();
         while let Some(record) = self.wait_for_record(&mut budget).await {
-            for part in record.into_parts() {
-                budget.acquire().await;
-                let mut buffer = RECORD_BUFFER.take();
-                let mut bytes = part.seal(&mut buffer);
-                budget.record_operation(bytes.len());
-                if let Some(byte_count) = unsent_limit.record_write(self.shared.runtime.now(), bytes.len()) {
-                    socket.set_unsent_limit(byte_count);
-                }
-                while !bytes.is_empty() {
-                    bytes = &bytes[poll_fn(|context| socket.poll_write(context, bytes)).await?..];
-                }
-                RECORD_BUFFER.set(buffer);
+            let mut buffer = RECORD_BUFFER.take();
+            let mut bytes = record.seal(&mut buffer);
+            budget.record_operation(bytes.len());
+            if let Some(byte_count) = unsent_limit.record_write(self.shared.runtime.now(), bytes.len()) {
+                socket.set_unsent_limit(byte_count);
             }
+            while !bytes.is_empty() {
+                bytes = &bytes[poll_fn(|context| socket.poll_write(context, bytes)).await?..];
+            }
+            RECORD_BUFFER.set(buffer);
         }
         socket.shutdown()
     }
