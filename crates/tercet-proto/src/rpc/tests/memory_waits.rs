@@ -217,6 +217,20 @@ fn serve_a_healthy_caller_beside_the_detached_call_of_a_silent_one() {
     serve_a_healthy_caller_beside_a_silent_one(Features::empty());
 }
 
+/// K156.
+#[test]
+#[should_panic(expected = "the later calls hold the memory")]
+fn receive_large_arguments_before_the_calls_behind_them_take_the_memory() {
+    let (mut network, reference, mut other_account) = create_network();
+    other_account.set(Category::IncomingCalls, 3 * MIB);
+    network.start_call(reference, create_call(vec![0; 5 * MIB]));
+    (0..50).for_each(|_| _ = network.start_call(reference, create_call(vec![0; 30 * KIB])));
+    network.run_for(SECOND);
+    drop(other_account);
+    network.run_for(10 * SECOND);
+    assert!(!network.requests[HOST].is_empty(), "the later calls hold the memory");
+}
+
 /// K155.
 #[test]
 #[should_panic(expected = "the silent caller keeps the memory")]
