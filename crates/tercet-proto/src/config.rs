@@ -143,7 +143,7 @@ define_config! {
     /// Most calls of the object loader that run at once. Default: 64.
     max_concurrent_loads: usize = 64, in 1..=MIB;
     /// Most revocations, and most evictions, that a state directory keeps, at about 130 bytes of memory each. Beyond it, the
-    /// references that the oldest ones could affect cannot be restored. Default: 1,048,576.
+    /// references that a dropped one could affect cannot be restored. Default: 1,048,576.
     max_logged_revocations: usize = MIB, in 1..=MAX_SIZE;
     /// Most TCP connections of one session. It opens another only for concurrent streams that move over 200 MB/s on each,
     /// and has at most one for each worker thread of either node. Default: 8.

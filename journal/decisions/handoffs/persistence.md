@@ -36,6 +36,8 @@ Logging every call, as Waterken does, puts a disk write on each. Logging every h
   revoked gift. The identity now covers the directory and both files.
 - **The high-water mark was applied at the process's start**, before its wait for the lock, which set its clock ahead. One of 3,000 seeds
   ran a call after its gift's lifetime.
+- **One queue for all loads, and one horizon for all revocations.** A holder with one object waited 7.8 s behind another's 5,000, and one giver's
+  revocations could refuse the revocable tokens of all. Holders now take turns, and a full log drops the entries of its largest giver.
 - **A closing host refused its own tokens.** Holders dial as soon as they get `Shutdown`, reached the old process, and took its refusal
   for an answer after the lease. A closed node with a state directory now ignores first messages.
 - **A successor at `max_sessions`** completes the handshake and then closes, which would have restarted the restoration at once. Such an attempt

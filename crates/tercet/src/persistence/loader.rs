@@ -12,7 +12,7 @@ use super::Persistence;
 use super::instances::{Claim, LoadResult, Lookup, find_hosted_object};
 use crate::object::convert_panic;
 use crate::platform::BoxFuture;
-use crate::{Node, ObjectKey, Reference, ReferenceError, Remote, SessionError};
+use crate::{Node, NodeId, ObjectKey, Reference, ReferenceError, Remote, SessionError};
 
 type LoadFunction = dyn Fn(Node, ObjectKey) -> BoxFuture<Result<Option<Reference>, String>> + Send + Sync;
 
@@ -52,18 +52,18 @@ impl ObjectLoader {
 /// Answers a holder's valid token.
 pub(crate) async fn restore_reference(node: Node, request: Box<RestoreRequest>) {
     let Ok(persistence) = node.get_persistence() else { return };
-    let result = persistence.load_object(&node, &request.object_key, true).await;
+    let result = persistence.load_object(&node, &request.object_key, Some(request.get_holder())).await;
     let id = result.as_ref().map(Reference::id).map_err(Clone::clone);
     node.shared().update(|state| state.endpoint.finish_restoration(*request, id));
 }
 
 impl Persistence {
-    /// Only restorations are limited, so that a loader can load other objects.
+    /// Only the loads for a `holder` are limited, so that a loader can load other objects.
     pub(super) async fn load_object(
         self: &Arc<Self>,
         node: &Node,
         key: &ObjectKey,
-        is_limited: bool,
+        holder: Option<NodeId>,
     ) -> Result<Reference, ReferenceError> {
         let (mut permit, mut _loaded_object) = (None, None);
         loop {
@@ -76,9 +76,9 @@ impl Persistence {
                     released.cancelled().await;
                     continue;
                 }
-                Lookup::Absent if is_limited && permit.is_none() => {
+                Lookup::Absent if let (Some(holder), None) = (holder, &permit) => {
                     drop(resources);
-                    permit = self.load_permits.clone().acquire_owned().await.ok();
+                    permit = Some(self.load_permits.acquire(holder).await);
                     continue;
                 }
                 Lookup::Absent => {

@@ -1,6 +1,7 @@
 //! Persistent objects, whose references survive a restart of their host (`docs/persistence.md`).
 
 mod instances;
+mod load_permits;
 mod loader;
 mod log_task;
 
@@ -11,11 +12,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tercet_proto::StoredState;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::instances::Claim;
 use self::instances::Instances;
+use self::load_permits::LoadPermits;
 pub(crate) use self::loader::{ObjectLoader, restore_reference};
 use self::log_task::LogStatus;
 use crate::driver::Executor;
@@ -30,7 +32,7 @@ pub(crate) struct Persistence {
     /// Absent once the node has stopped. The directory stays locked while a load, an instance or a write has a clone.
     resources: Mutex<Option<Resources>>,
     instances: Arc<Instances>,
-    load_permits: Arc<Semaphore>,
+    load_permits: LoadPermits,
     /// Wakes the log's task.
     pub state_changed: Notify,
     log_status: watch::Sender<LogStatus>,
@@ -87,7 +89,7 @@ impl Node {
     ///
     /// Returns [`ReferenceError::ObjectNotFound`] or [`ReferenceError::LoadFailed`] as the loader decides.
     pub async fn load_persistent<R: Remote>(&self, key: ObjectKey) -> Result<R, ReferenceError> {
-        self.get_persistence()?.load_object(self, &key, false).await.map(R::from_reference)
+        self.get_persistence()?.load_object(self, &key, None).await.map(R::from_reference)
     }
 
     /// Like [`evict`](Self::evict), and returns a future that waits until the state directory, if there is one, has the
@@ -150,7 +152,7 @@ impl Persistence {
             state: Arc::new(state),
             resources: Mutex::new(Some(Resources { directory, loader })),
             instances: Arc::default(),
-            load_permits: Arc::new(Semaphore::new(config.max_concurrent_loads)),
+            load_permits: LoadPermits::new(config.max_concurrent_loads),
             state_changed: Notify::new(),
             log_status: watch::Sender::default(),
             closed: CancellationToken::new(),

@@ -3,6 +3,7 @@
 //! Tokens and entries are ordered by [`Stamp`]s, which no clock affects. Removing an entry raises a horizon, below which
 //! every token that the entry could have affected is refused. So neither a wrong clock nor the limit can revive a right.
 
+use std::collections::HashMap;
 use std::hash::{Hash, RandomState};
 
 use hashlink::LinkedHashMap;
@@ -11,6 +12,9 @@ use super::WallTime;
 use crate::identity::Incarnation;
 use crate::wire::wire_struct;
 use crate::{NodeId, RevokerId};
+
+/// A full table drops at least this part of its entries, divided by two, since finding them visits all.
+const MIN_GIVER_SHARE_DIVISOR: usize = 64;
 
 /// A position in the history of a state directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,6 +87,54 @@ impl<K: Copy + Eq + Hash> EntryTable<K> {
     fn remove_oldest(&mut self) {
         if let Some((_, entry)) = self.entries.pop_front() {
             self.horizon = self.horizon.max(entry.stamp);
+        }
+    }
+}
+
+/// The revocations of all givers, within one limit. A giver that fills it loses only its own gifts.
+#[derive(Default)]
+pub(super) struct RevocationTable {
+    pub revokers: EntryTable<RevokerName>,
+    /// The latest dropped entry of each giver, which stands for all of its revokers.
+    pub givers: EntryTable<NodeId>,
+}
+
+impl RevocationTable {
+    pub fn get_horizon(&self) -> Stamp {
+        self.revokers.horizon.max(self.givers.horizon)
+    }
+
+    pub fn insert(&mut self, revoker: RevokerName, entry: Entry, max_count: usize) {
+        self.revokers.insert(revoker, entry, usize::MAX);
+        if self.revokers.len() > max_count {
+            self.drop_entries(max_count);
+        }
+    }
+
+    pub fn remove_expired(&mut self, now: WallTime) {
+        self.revokers.remove_expired(now);
+        self.givers.remove_expired(now);
+    }
+
+    /// Whether an entry that would end a token with `revoker` and `stamp` may have been dropped.
+    pub fn may_have_dropped(&self, revoker: &RevokerName, stamp: Stamp) -> bool {
+        stamp < self.get_horizon() || self.givers.ends_token(&revoker.giver, stamp)
+    }
+
+    /// Drops the older half of the largest giver's entries, or the oldest of all if no giver is large.
+    #[cold]
+    fn drop_entries(&mut self, max_count: usize) {
+        let (mut counts, min_count) =
+            (HashMap::<_, usize>::new(), self.revokers.len().div_ceil(MIN_GIVER_SHARE_DIVISOR));
+        self.revokers.iter().for_each(|(revoker, _)| *counts.entry(revoker.giver).or_default() += 1);
+        let largest = counts.into_iter().map(|(giver, count)| (count, giver)).max();
+        let Some((count, giver)) = largest.filter(|&(count, _)| count >= min_count) else {
+            return (0..min_count).for_each(|_| self.revokers.remove_oldest());
+        };
+        let dropped = self.revokers.iter().filter(|(revoker, _)| revoker.giver == giver).take(count.div_ceil(2));
+        for (revoker, entry) in dropped.collect::<Vec<_>>() {
+            self.revokers.entries.remove(&revoker);
+            self.givers.insert(giver, entry, max_count);
         }
     }
 }

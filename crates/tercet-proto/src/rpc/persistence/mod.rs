@@ -183,12 +183,12 @@ impl StoredState {
         let lifetime = claims.gift_expiry.map_or(Duration::MAX, |expiry| expiry.saturating_sub(log.to_wall_time(now)));
         if evictions.ends_token(&holder, stamp) {
             return Err(ReferenceError::Session(SessionError::Evicted));
-        } else if claims.revokers.iter().any(|revoker| revocations.ends_token(revoker, stamp)) {
+        } else if claims.revokers.iter().any(|revoker| revocations.revokers.ends_token(revoker, stamp)) {
             return Err(ReferenceError::Revoked);
         } else if lifetime.is_zero() {
             return Err(ReferenceError::GiftExpired);
         } else if !log.accepts_period(now, claims.period)
-            || (stamp < revocations.horizon && !claims.revokers.is_empty())
+            || claims.revokers.iter().any(|revoker| revocations.may_have_dropped(revoker, stamp))
         {
             return Err(ReferenceError::RestoreRefused);
         }

@@ -4,7 +4,7 @@
 //! The header's committed length rises once a block is durable, which tells an interrupted append from damage.
 
 use super::WallTime;
-use super::log::{Entry, EntryTable, RevokerName, Stamp};
+use super::log::{Entry, EntryTable, RevocationTable, RevokerName, Stamp};
 use crate::NodeId;
 use crate::crypto::{self, TAG_BYTES, Tag};
 use crate::wire::{Wire, define_wire_enum};
@@ -41,6 +41,7 @@ define_wire_enum! {
         2 => HighWaterMark(time: WallTime),
         3 => Revocation { revoker: RevokerName, entry: Entry },
         4 => Eviction { peer: NodeId, entry: Entry },
+        5 => DroppedRevocations { giver: NodeId, entry: Entry },
     }
 }
 
@@ -50,7 +51,7 @@ pub(super) struct Contents {
     pub state_id: Tag,
     pub generation: u64,
     pub high_water_mark: WallTime,
-    pub revocations: EntryTable<RevokerName>,
+    pub revocations: RevocationTable,
     pub evictions: EntryTable<NodeId>,
 }
 
@@ -87,17 +88,20 @@ impl Contents {
         match *record {
             Record::Start { state_id, generation } => (self.state_id, self.generation) = (state_id, generation),
             Record::Horizons { revocations, evictions } => {
-                self.revocations.horizon = self.revocations.horizon.max(revocations);
+                self.revocations.revokers.horizon = self.revocations.get_horizon().max(revocations);
                 self.evictions.horizon = self.evictions.horizon.max(evictions);
             }
             Record::HighWaterMark(time) => self.high_water_mark = self.high_water_mark.max(time),
             Record::Revocation { revoker, entry } => self.revocations.insert(revoker, entry, max_entry_count),
+            Record::DroppedRevocations { giver, entry } => {
+                self.revocations.givers.insert(giver, entry, max_entry_count)
+            }
             Record::Eviction { peer, entry } => self.evictions.insert(peer, entry, max_entry_count),
         }
     }
 
     pub fn count_entries(&self) -> usize {
-        self.revocations.len() + self.evictions.len()
+        self.revocations.revokers.len() + self.revocations.givers.len() + self.evictions.len()
     }
 
     /// Returns a file of one block, which still needs [`set_file_identity`].
@@ -105,13 +109,14 @@ impl Contents {
         let Self { state_id, generation, high_water_mark, ref revocations, ref evictions } = *self;
         let summary = [
             Record::Start { state_id, generation },
-            Record::Horizons { revocations: revocations.horizon, evictions: evictions.horizon },
+            Record::Horizons { revocations: revocations.get_horizon(), evictions: evictions.horizon },
             Record::HighWaterMark(high_water_mark),
         ];
-        let revocations = revocations.iter().map(|(revoker, entry)| Record::Revocation { revoker, entry });
+        let givers = revocations.givers.iter().map(|(giver, entry)| Record::DroppedRevocations { giver, entry });
+        let revocations = revocations.revokers.iter().map(|(revoker, entry)| Record::Revocation { revoker, entry });
         let evictions = evictions.iter().map(|(peer, entry)| Record::Eviction { peer, entry });
         let mut end = FileEnd { length: encode_header(0).len() + IDENTITY_BYTES, ..FileEnd::default() };
-        let block = end.append_block(summary.into_iter().chain(revocations).chain(evictions));
+        let block = end.append_block(summary.into_iter().chain(givers).chain(revocations).chain(evictions));
         ([end.encode_header(), vec![0; IDENTITY_BYTES], block].concat(), end)
     }
 }

@@ -93,8 +93,14 @@ fn create_id(index: u8) -> NodeId {
     NodeId::from_bytes([index; 32])
 }
 
+/// Each thousand numbers have one giver.
 fn name_revoker(number: u64) -> RevokerName {
-    RevokerName { giver: create_id(9), incarnation: Incarnation([5; 8]), partition: 6, id: RevokerId(number) }
+    RevokerName {
+        giver: create_id(9 + (number / 1000 % 200) as u8),
+        incarnation: Incarnation([5; 8]),
+        partition: 6,
+        id: RevokerId(number),
+    }
 }
 
 const REFUSED: Option<ReferenceError> = Some(ReferenceError::RestoreRefused);
@@ -185,20 +191,31 @@ fn add_no_wait_for_the_lock_to_the_wall_clock() {
     assert_eq!(state.start_period(now).started_at, START);
 }
 
+/// Returns a host whose file has only the entries that `numbers` leave within a limit of 100.
+fn restart_after_revocations(mut host: Host, numbers: impl Iterator<Item = u64>) -> Host {
+    host.state.max_entry_count = 100;
+    numbers.for_each(|number| host.revoke(number));
+    assert!(lock(&host.state.log).contents.revocations.revokers.len() <= 100);
+    lock(&host.state.log).file = None;
+    host.write_changes();
+    host.restart(START)
+}
+
 #[test]
-fn refuse_only_older_revocable_tokens_beyond_the_limit() {
-    let mut first = Host::start(None, START, &Config { max_logged_revocations: 2, ..Config::default() }).unwrap();
-    let [plain, oldest] = [&[][..], &[0]].map(|revokers| first.issue_token(1, revokers));
-    first.revoke(0);
-    let [revoked, recent] = [1, 9].map(|revoker| first.issue_token(1, &[revoker]));
-    (1..3).for_each(|number| first.revoke(number));
-    lock(&first.state.log).file = None;
-    first.write_changes();
-    let second = first.restart(START);
-    assert_eq!(
-        [plain, oldest, revoked, recent].map(|token| second.find_refusal(1, &token)),
-        [None, REFUSED, REVOKED, None]
-    );
+fn refuse_only_the_earlier_tokens_of_a_giver_that_fills_the_log() {
+    let first = Host::create();
+    let tokens = [&[][..], &[1000], &[1001], &[0], &[999], &[499]].map(|revokers| first.issue_token(1, revokers));
+    let second = restart_after_revocations(first, [1000].into_iter().chain(0..500));
+    assert_eq!(tokens.map(|token| second.find_refusal(1, &token)), [None, REVOKED, None, REFUSED, REFUSED, REVOKED]);
+    assert_eq!(second.restart(START).find_refusal(1, &second.issue_token(1, &[999])), None);
+}
+
+#[test]
+fn refuse_all_earlier_revocable_tokens_if_many_givers_fill_the_log() {
+    let first = Host::create();
+    let tokens = [&[][..], &[0], &[199_000]].map(|revokers| first.issue_token(1, revokers));
+    let second = restart_after_revocations(first, (0..150).map(|giver| giver * 1000));
+    assert_eq!(tokens.map(|token| second.find_refusal(1, &token)), [None, REFUSED, REFUSED]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use crate::rpc::partition::{Revocation, Tables};
 use crate::rpc::persistence::{RevokerName, TokenClaims, TokenPeriod};
 use crate::rpc::session::export::{Export, Fork, Source};
 use crate::wire::Wire;
-use crate::{Event, Features, ObjectKey, ReferenceError, RevokerId, Time};
+use crate::{Event, Features, NodeId, ObjectKey, ReferenceError, RevokerId, Time};
 
 /// A token has at least the other parts of its lifetime left when its host stops.
 const RENEWALS_PER_LIFETIME: u32 = 4;
@@ -33,6 +33,13 @@ pub struct RestoreRequest {
     pub(in crate::rpc) rights: Rights,
     /// The request can outlast its export, so it counts as a reference of its own.
     _permit: Permit,
+}
+
+impl RestoreRequest {
+    /// Returns the node that has presented the token.
+    pub fn get_holder(&self) -> NodeId {
+        self.fork.holder
+    }
 }
 
 impl Exports {
