@@ -39,13 +39,14 @@ pub async fn start_node(
 ) -> (Node, bool) {
     let config = plan.restarts.draw_config(random);
     let original = format!("state-n{}", name.identity);
+    let prepare_copy = |number| environment.prepare_directory(&format!("copy-{number}"), Some(&original));
     let path = match plan.restarts.find_directory(name) {
         _ if plan.nodes[name.identity as usize].role != Role::Shard => None,
         // An earlier release knows no state directory.
         _ if config.masked_features.contains(Features::RESTORATION) => None,
         Directory::Original => Some(environment.prepare_directory(&original, None)),
         Directory::Empty(number) => Some(environment.prepare_directory(&format!("empty-{number}"), None)),
-        Directory::Copy(number) => Some(environment.prepare_directory(&format!("copy-{number}"), Some(&original))),
+        Directory::Copy(number) => Some(prepare_copy(number)),
         Directory::Absent => None,
     };
     loop {
@@ -55,7 +56,15 @@ pub async fn start_node(
             builder = builder.state_directory(path).object_loader(move |_, key| run_loader(application.clone(), key));
         }
         match builder.start().await {
-            Ok(node) => return (node, path.is_some()),
+            Ok(node) => {
+                // The successor's copy lacks what this process logs.
+                let next_directory =
+                    plan.find_restart(name).map(|(_, successor)| plan.restarts.find_directory(successor));
+                if let Some(Directory::Copy(number)) = next_directory {
+                    prepare_copy(number);
+                }
+                return (node, path.is_some());
+            }
             Err(StartError::StateDirectory { cause, .. }) if matches!(cause.kind(), StorageFull | WouldBlock) => {}
             Err(StartError::Bind { .. }) => {}
             Err(error) => panic!("the start failed: {error}"),
@@ -90,7 +99,7 @@ pub async fn evict_peers(application: Arc<Application>) {
     let is_original = application.has_state_directory && plan.restarts.find_directory(*name) == Directory::Original;
     let peers = plan.list_nodes(&[Role::Worker]);
     while environment.elapsed() < plan.load_end {
-        let delay = application.random().draw_duration(Duration::from_millis(50)..=Duration::from_secs(8));
+        let delay = application.random().draw_duration(Duration::from_millis(50)..=Duration::from_secs(3));
         sleep(delay).await;
         let (start, peer) = (environment.elapsed(), peers[application.random().draw_integer(0..=peers.len() - 1)]);
         if node.evict_durably(to_key(peer).id()).await.is_ok() && is_original {

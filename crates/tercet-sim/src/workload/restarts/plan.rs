@@ -95,7 +95,10 @@ impl Plan {
             has_holding_hosts,
             has_mixed_features,
             has_low_limits,
-            disk: DiskSettings { max_latency, error_probability: if has_disk_errors { 0.05 } else { 0.0 } },
+            disk: DiskSettings {
+                max_latency,
+                error_probability: if has_disk_errors { random.choose_item([0.05, 0.3]) } else { 0.0 },
+            },
             replay_probability: random.draw_probability(0.1),
             ..RestartPlan::default()
         };
@@ -150,8 +153,15 @@ impl Plan {
 
     /// Returns the time at which `process` is to shut down.
     pub(in crate::workload) fn find_shutdown_time(&self, process: NodeName) -> Option<Duration> {
-        let mut faults = self.faults[process.incarnation as usize..].iter();
-        let end = faults.find(|fault| fault.node == process.identity as usize && fault.kind.restarts_process())?;
+        let (end, _) = self.find_restart(process)?;
         (end.kind == FaultKind::Shutdown).then_some(end.period.start)
+    }
+
+    /// Returns the fault that ends `process`, and its successor.
+    pub(super) fn find_restart(&self, process: NodeName) -> Option<(&Fault, NodeName)> {
+        let mut faults = self.faults.iter().zip(1..).skip(process.incarnation as usize);
+        let (end, incarnation) =
+            faults.find(|(fault, _)| fault.node == process.identity as usize && fault.kind.restarts_process())?;
+        Some((end, NodeName { incarnation, ..process }))
     }
 }
