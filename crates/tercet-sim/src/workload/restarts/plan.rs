@@ -24,7 +24,7 @@ pub struct RestartPlan {
     /// Hosts also receive, give and revoke references, to their own objects too.
     pub has_holding_hosts: bool,
     has_mixed_features: bool,
-    /// Tokens are renewed and expire, and the log is purged and overflows, within a run.
+    /// Tokens are renewed and expire, the log is purged and overflows, and handlers outlast a shutdown.
     has_low_limits: bool,
     pub disk: DiskSettings,
     /// The probability that a datagram is delivered again to each later process of its destination.
@@ -74,6 +74,7 @@ impl RestartPlan {
             config.restore_token_lifetime = Duration::from_secs(random.choose_item([2, 6, 20, 3600]));
             config.max_logged_revocations = random.choose_item([1, 3, 1000]);
             config.max_concurrent_loads = random.choose_item([1, 64]);
+            config.shutdown_timeout = Duration::from_millis(random.choose_item([10, 10_000]));
         }
         config
     }

@@ -1,132 +1,156 @@
 //! One log entry, from its revocation or eviction to its purge, while the wall clock steps in both directions.
 //!
-//! Entries are numbered. A token carries the number of entries that were durable when its export was admitted, and a
-//! purge refuses every token that precedes the entry. So no clock decides whether a token revives.
+//! Stamps order tokens and entries, and a purge raises a horizon below which every token is refused. So no clock decides
+//! whether a token revives.
 
 use crate::mechanisms::{Mechanism, Transition, check_mechanism, set_once};
 use crate::state::{Invariant, require_condition};
 
-const MAX_CLOCK: u8 = 4;
+const MAX_CLOCK: u8 = 3;
 const TOKEN_LIFETIME: u8 = 2;
-const LAST_INCARNATION: u8 = 2;
+const LAST_GENERATION: u8 = 2;
+
+/// A generation, and the number of entries that it had made.
+type Stamp = (u8, u8);
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 struct Log {
     clock: u8,
-    incarnation: u8,
+    stamp: Stamp,
     is_eviction: bool,
     has_export: bool,
-    export_sequence: u8,
     /// The peer has obtained its reference again after the eviction.
     is_readmitted: bool,
-    token: Option<Token>,
-    entry: Option<Entry>,
-    /// The lowest valid sequence number of a token.
-    floor: u8,
-    /// The wall clock's highest value at a purge.
-    high_water_mark: u8,
+    token: Option<Item>,
+    memory: Contents,
+    disk: Contents,
     is_confirmed: bool,
 }
 
+/// A token or an entry.
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
-struct Token {
-    incarnation: u8,
-    issue_time: u8,
-    sequence: u8,
+struct Item {
+    stamp: Stamp,
+    time: u8,
 }
 
-#[derive(Clone, Copy, Debug, Hash, PartialEq)]
-struct Entry {
-    time: u8,
-    is_durable: bool,
-    is_purged: bool,
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct Contents {
+    entry: Option<Item>,
+    horizon: Stamp,
+    /// The wall clock at the latest purge.
+    high_water_mark: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Defect {
     PurgeRaisesOnlyHighWaterMark,
-    OverflowKeepsFloor,
-    EvictionComparesIssueTimes,
-    RenewalTakesCurrentSequence,
+    OverflowKeepsHorizon,
+    RevokedExportIsRenewed,
+    EvictionComparesTimes,
+    EvictionOmitsSecondEntry,
     EvictionRefusesLaterTokens,
+    StampOmitsGeneration,
 }
 
 impl Log {
-    fn count_durable_entries(&self) -> u8 {
-        self.entry.is_some_and(|entry| entry.is_durable).into()
+    fn create_item(&self) -> Option<Item> {
+        Some(Item { stamp: self.stamp, time: self.clock })
     }
 
-    fn issue_token(&mut self, sequence: u8) {
-        (self.has_export, self.export_sequence) = (true, sequence);
-        self.token = Some(Token { incarnation: self.incarnation, issue_time: self.clock, sequence });
+    fn open_export(&mut self) -> Option<()> {
+        self.token = self.create_item();
+        set_once(&mut self.has_export, true)
     }
 
-    fn has_expired(&self, token: Token) -> bool {
-        token.issue_time + TOKEN_LIFETIME <= self.clock.max(self.high_water_mark)
+    fn add_entry(&mut self) -> Option<()> {
+        self.stamp.1 += 1;
+        self.memory.entry = self.create_item();
+        Some(())
     }
 
-    fn purge_entry(&mut self, raises_floor: bool) -> Option<()> {
-        (self.floor, self.high_water_mark) = (raises_floor.into(), self.clock);
-        let entry = self.entry.as_mut()?;
-        set_once(&mut entry.is_purged, entry.is_durable)
+    fn has_expired(&self, item: Item) -> bool {
+        item.time + TOKEN_LIFETIME <= self.clock.max(self.memory.high_water_mark)
     }
+
+    fn purge_entry(&mut self, raises_horizon: bool) -> Option<()> {
+        let (stamp, contents) = (self.memory.entry.take()?.stamp, &mut self.memory);
+        contents.horizon = if raises_horizon { stamp } else { contents.horizon };
+        contents.high_water_mark = contents.high_water_mark.max(self.clock);
+        Some(())
+    }
+}
+
+fn restore_reference(state: &mut Log, defect: Option<Defect>) -> Option<()> {
+    let token = state.token.filter(|token| token.stamp.0 < state.stamp.0 && token.stamp >= state.memory.horizon)?;
+    let is_ended = state.memory.entry.is_some_and(|entry| match defect {
+        Some(Defect::EvictionComparesTimes) if state.is_eviction => token.time <= entry.time && !state.is_readmitted,
+        Some(Defect::EvictionRefusesLaterTokens) => true,
+        Some(Defect::StampOmitsGeneration) => token.stamp.1 < entry.stamp.1,
+        _ => token.stamp < entry.stamp,
+    });
+    require_condition(!is_ended && !state.has_expired(token))?;
+    state.open_export()
 }
 
 impl Mechanism for Log {
     type Defect = Defect;
 
     const TRANSITIONS: &[Transition<Self>] = &[
-        ("host restores the reference", |state, defect| {
-            let token = state.token.filter(|token| !state.has_export && token.incarnation != state.incarnation)?;
-            let is_refused = state.entry.filter(|entry| !entry.is_purged).is_some_and(|entry| match defect {
-                _ if !state.is_eviction => true,
-                Some(Defect::EvictionComparesIssueTimes) => token.issue_time <= entry.time && !state.is_readmitted,
-                Some(Defect::EvictionRefusesLaterTokens) => true,
-                _ => token.sequence == 0,
-            });
-            require_condition(!is_refused && !state.has_expired(token) && token.sequence >= state.floor)?;
-            state.issue_token(state.count_durable_entries());
-            Some(())
+        ("host restores the reference", restore_reference),
+        ("the log is written", |state, _| {
+            require_condition(std::mem::replace(&mut state.disk, state.memory) != state.memory)
         }),
-        ("the entry is committed", |state, _| set_once(&mut state.entry.as_mut()?.is_durable, true)),
         ("the export's partition ends it", |state, _| {
-            require_condition(state.entry.is_some() && !state.is_readmitted && std::mem::take(&mut state.has_export))
+            require_condition(state.stamp.1 == 1 && !state.is_confirmed && std::mem::take(&mut state.has_export))
         }),
-        ("host confirms", |state, _| set_once(&mut state.is_confirmed, state.entry?.is_durable && !state.has_export)),
+        ("the eviction adds its second entry", |state, _| {
+            require_condition(state.is_eviction && state.stamp.1 == 1 && !state.has_export && !state.is_confirmed)?;
+            state.add_entry()
+        }),
+        ("host confirms", |state, defect| {
+            let entry_count = 1 + u8::from(state.is_eviction && defect != Some(Defect::EvictionOmitsSecondEntry));
+            let is_durable = state.stamp.1 >= entry_count && state.disk == state.memory;
+            set_once(&mut state.is_confirmed, is_durable && !state.has_export)
+        }),
     ];
 
     const OPTIONAL_TRANSITIONS: &[Transition<Self>] = &[
+        ("the entry will be an eviction", |state, _| {
+            let is_initial = *state == Self::default();
+            set_once(&mut state.is_eviction, is_initial)
+        }),
         ("the reference opens", |state, _| {
-            state.is_readmitted = state.is_eviction && state.is_confirmed && !state.is_readmitted;
-            require_condition(state.is_readmitted || state.token.is_none() && state.entry.is_none())?;
-            state.issue_token(state.count_durable_entries());
-            Some(())
+            require_condition(state.token.is_none() && state.stamp == (0, 0))?;
+            state.open_export()
+        }),
+        ("the evicted peer obtains a new reference", |state, _| {
+            set_once(&mut state.is_readmitted, state.is_eviction && state.is_confirmed)?;
+            state.open_export()
         }),
         ("host renews the token", |state, defect| {
-            let is_current = defect == Some(Defect::RenewalTakesCurrentSequence);
-            require_condition(state.has_export)?;
-            state.issue_token(if is_current { state.count_durable_entries() } else { state.export_sequence });
-            Some(())
+            let is_group_closed =
+                !state.is_eviction && state.stamp.1 > 0 && defect != Some(Defect::RevokedExportIsRenewed);
+            state.token = state.create_item();
+            require_condition(state.has_export && !is_group_closed)
         }),
-        ("the entry is an eviction", |state, _| set_once(&mut state.is_eviction, state.entry.is_none())),
-        ("the entry is added in memory", |state, _| {
-            let entry = Entry { time: state.clock, is_durable: false, is_purged: false };
-            require_condition(state.entry.replace(entry).is_none())
+        ("the revocation or eviction starts", |state, _| {
+            require_condition(state.stamp.1 == 0 && !state.is_confirmed)?;
+            state.add_entry()
         }),
         ("the entry expires", |state, defect| {
-            require_condition(state.entry?.time + TOKEN_LIFETIME <= state.clock)?;
+            require_condition(state.has_expired(state.memory.entry?))?;
             state.purge_entry(defect != Some(Defect::PurgeRaisesOnlyHighWaterMark))
         }),
-        ("the log overflows", |state, defect| state.purge_entry(defect != Some(Defect::OverflowKeepsFloor))),
+        ("the log overflows", |state, defect| state.purge_entry(defect != Some(Defect::OverflowKeepsHorizon))),
         ("the wall clock advances", |state, _| {
             state.clock += 1;
             require_condition(state.clock <= MAX_CLOCK)
         }),
         ("the wall clock steps back", |state, _| state.clock.checked_sub(1).map(|clock| state.clock = clock)),
         ("host crashes and restarts", |state, _| {
-            (state.incarnation, state.has_export) = (state.incarnation + 1, false);
-            state.entry.take_if(|entry| !entry.is_durable);
-            require_condition(state.incarnation <= LAST_INCARNATION)
+            (state.stamp, state.has_export, state.memory) = ((state.stamp.0 + 1, 0), false, state.disk);
+            require_condition(state.stamp.0 <= LAST_GENERATION)
         }),
     ];
 
@@ -135,7 +159,7 @@ impl Mechanism for Log {
     }
 
     fn is_goal(&self) -> bool {
-        self.is_readmitted && self.has_export && self.incarnation == LAST_INCARNATION && self.floor == 1
+        self.is_readmitted && self.has_export && self.stamp.0 == LAST_GENERATION && self.disk.horizon > (0, 0)
     }
 
     /// An eviction does not affect what its peer obtains afterwards.
@@ -148,9 +172,11 @@ impl Mechanism for Log {
 fn no_step_of_the_wall_clock_revives_a_token() {
     check_mechanism::<Log>(&[
         (Defect::PurgeRaisesOnlyHighWaterMark, Invariant::Revocation),
-        (Defect::OverflowKeepsFloor, Invariant::Revocation),
-        (Defect::EvictionComparesIssueTimes, Invariant::Revocation),
-        (Defect::RenewalTakesCurrentSequence, Invariant::Revocation),
+        (Defect::OverflowKeepsHorizon, Invariant::Revocation),
+        (Defect::RevokedExportIsRenewed, Invariant::Revocation),
+        (Defect::EvictionComparesTimes, Invariant::Revocation),
+        (Defect::EvictionOmitsSecondEntry, Invariant::Revocation),
         (Defect::EvictionRefusesLaterTokens, Invariant::Progress),
+        (Defect::StampOmitsGeneration, Invariant::Progress),
     ]);
 }
