@@ -1,7 +1,10 @@
-//! Access to internals for the simulator and the targets in `fuzz/`. These functions violate the protocol.
+//! Access to internals for the simulator, the grid's hostile peers and the targets in `fuzz/`. These functions violate the protocol.
 
+use std::sync::Arc;
+
+use super::certificate_group::{CertificateGroup, Member};
 use super::frame::{ExportFrame, Frame, ImportFrame, encode_with_prefix};
-use super::holder::ExecutionBound;
+use super::holder::{ExecutionBound, HeldGroup, State};
 use super::ids::PlaceholderNumber;
 use super::message::Descriptor;
 pub use super::persistence::fuzzing::open_state;
@@ -10,7 +13,7 @@ use crate::handshake::SessionInfo;
 use crate::io::SessionKey;
 use crate::stream::StreamFrame;
 use crate::wire::Wire;
-use crate::{Certificate, Endpoint, ForeignGift, Gift};
+use crate::{Certificate, Endpoint, ForeignGift, Gift, ReferenceId};
 
 /// Decodes the frames of a message channel up to the first invalid one, and encodes the known ones again.
 pub fn reencode_frames(mut input: &[u8]) -> Vec<u8> {
@@ -54,6 +57,22 @@ pub fn sign_certificate(giver: &Endpoint, certificate: &mut Certificate) {
     if let Some((_, info)) = list_sessions(giver).find(|(_, info)| info.remote_session == certificate.claims.issuer) {
         certificate.mac = certificate.claims.compute_mac(&info.issuing_key);
     }
+}
+
+/// Whether `other` differs from `first` only in what the members of a group do not share.
+pub fn can_join_group(first: &Certificate, other: &Certificate) -> bool {
+    CertificateGroup::can_join(first, &Certificate { wormhole: Vec::new(), ..other.clone() })
+}
+
+/// Presents `first` and `others` in one frame, as if a giver had sent them as a group.
+pub fn redeem_group(recipient: &mut Endpoint, first: Certificate, others: Vec<Certificate>) -> Vec<ReferenceId> {
+    let tables = &mut recipient.0.tables;
+    let ids =
+        Vec::from_iter((0..=others.len()).map(|_| tables.create_reference(SessionKey::LOOPBACK, State::Promised)));
+    let siblings = others.into_iter().map(|other| Member::new(other.claims, other.mac)).collect();
+    let group = Arc::new(HeldGroup { group: CertificateGroup { first, siblings }, references: ids.clone() });
+    (0..).zip(&ids).for_each(|(index, &id)| tables.set_member(id, group.clone(), index, None));
+    ids
 }
 
 /// Makes `gift` through its reference's source, for the endpoint's own partition or for any.

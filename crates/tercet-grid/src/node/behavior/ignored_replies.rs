@@ -62,15 +62,15 @@ pub async fn ignore_replies(
 ///
 /// It uses TCP, because datagrams would stop at the first unacknowledged window. Its clock never advances, so it does
 /// not give up a connection for lack of acknowledgements either.
-struct WriteOnlyPeer {
+pub(super) struct WriteOnlyPeer {
     driver: &'static Driver,
-    endpoint: Endpoint,
+    pub endpoint: Endpoint,
     connections: HashMap<ConnectionId, (TcpStream, RecordReader)>,
     references: Vec<(ReferenceId, Arc<ReferenceHistory>)>,
 }
 
 impl WriteOnlyPeer {
-    fn new(driver: &'static Driver) -> Result<Self> {
+    pub fn new(driver: &'static Driver) -> Result<Self> {
         let config = Config { paths: Paths::TcpOnly, ..get_node().config().clone() };
         let endpoint =
             Endpoint::new(driver.plan().get_key(driver.index()), Vec::new(), config, rand::random(), Time::ZERO)?;
@@ -92,7 +92,7 @@ impl WriteOnlyPeer {
     }
 
     /// Returns `None` if no connection is left on which the host could answer.
-    async fn wait_for_confirmation(&mut self, reference: ReferenceId) -> Option<Result<(), ReferenceError>> {
+    pub async fn wait_for_confirmation(&mut self, reference: ReferenceId) -> Option<Result<(), ReferenceError>> {
         loop {
             self.transmit().await;
             if let Poll::Ready(result) = self.endpoint.reference(reference).poll_ready() {
@@ -127,7 +127,7 @@ impl WriteOnlyPeer {
     }
 
     /// Sends everything that the endpoint has to send.
-    async fn transmit(&mut self) {
+    pub async fn transmit(&mut self) {
         while self.endpoint.poll_event().is_some() {}
         self.endpoint.run_handshakes();
         // This yields no datagram, but it advances the sessions.

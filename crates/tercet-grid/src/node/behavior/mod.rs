@@ -182,6 +182,9 @@ impl Misbehavior {
             (Behavior::Replay, true) => self.spawn_action(presentation::present_in_new_session(driver, used)),
             (Behavior::Replay, false) => drop(driver.spawn(presentation::present_again(driver, &used))),
             (Behavior::Mutate, true) => self.spawn_action(handshake::send_damaged_redemption(driver, used, rng)),
+            (Behavior::Mutate, false) if rng.random_ratio(1, 16) => {
+                self.spawn_action(presentation::present_altered_group(driver, used, rng))
+            }
             (Behavior::Mutate, false) => drop(driver.spawn(presentation::present_altered(driver, &used, &mut rng))),
             (Behavior::HalfOpen, true) => self.spawn_action(handshake::abandon_connection(driver, used.host)),
             (Behavior::HalfOpen, false) => self.spawn_action(handshake::abandon_lookup(driver, used.host, rng)),

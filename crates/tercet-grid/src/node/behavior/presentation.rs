@@ -2,21 +2,23 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::{FutureExt, future::join_all};
 use rand::{Rng, rngs::SmallRng};
 use tercet::{Certificate, Node, NodeId, NodeKey, Remote};
 use tercet_check::{Event, GiftId, NodeName, Recorder};
+use tercet_proto::fuzzing::{can_join_group, redeem_group};
 
-use super::GiftCertificate;
+use super::{GiftCertificate, ignored_replies::WriteOnlyPeer};
 use crate::{
     harness::driver::Driver,
     layout::HISTORY_DIRECTORY,
-    node::{instance::get_node, interface::ObjectRef},
+    node::{instance::get_node, interface::ObjectRef, link::create_service_uri},
 };
 
 /// The longest that a job waits for the refusal of an earlier presentation. A host need not answer one.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
+const GROUP_SIZE: usize = 4;
 
 /// Presents `used` on this worker's own node.
 pub fn present_again(driver: &'static Driver, used: &GiftCertificate) -> impl Future<Output = ()> + use<> {
@@ -38,6 +40,31 @@ pub fn present_altered(
     rng: &mut SmallRng,
 ) -> impl Future<Output = ()> + use<> {
     present_again(driver, &GiftCertificate { certificate: alter_certificate(&original.certificate, rng), ..*original })
+}
+
+/// Presents altered copies of `original` as the members of one group. A lookup starts the session, since none of them can.
+pub async fn present_altered_group(
+    driver: &'static Driver,
+    original: GiftCertificate,
+    mut rng: SmallRng,
+) -> Result<()> {
+    let GiftCertificate { gift, host, certificate } = original;
+    let copies = std::iter::repeat_with(|| alter_certificate(&certificate, &mut rng));
+    let mut members = Vec::from_iter(copies.filter(|copy| can_join_group(&certificate, copy)).take(GROUP_SIZE));
+    let mut peer = WriteOnlyPeer::new(driver)?;
+    let present_group = async {
+        let service = peer.endpoint.connect(&create_service_uri(driver, host));
+        ensure!(peer.wait_for_confirmation(service).await == Some(Ok(())), "the lookup at node {host} failed");
+        for reference in redeem_group(&mut peer.endpoint, members.remove(0), members) {
+            let accepted = peer.wait_for_confirmation(reference).await == Some(Ok(()));
+            driver.record(Event::Present { gift, accepted });
+        }
+        // Open sessions would count against this worker's own, which has the same key.
+        peer.endpoint.close();
+        peer.transmit().await;
+        Ok(())
+    };
+    tokio::time::timeout(get_node().config().handoff_timeout, present_group).await?
 }
 
 /// Presents an altered copy of each of `certificates`, and waits briefly for the refusals.
