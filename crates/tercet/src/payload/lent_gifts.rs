@@ -74,8 +74,12 @@ impl Drop for LentGifts {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+    use std::time::Duration;
 
     use crate::{Node, NodeKey, Remote};
+
+    const TASK_COUNT: usize = 4;
 
     #[crate::interface]
     trait Inspector {
@@ -119,5 +123,57 @@ mod tests {
         for recipient in &references {
             assert_eq!(recipient.list_objects(references.clone()).await.unwrap(), expected);
         }
+    }
+
+    #[crate::interface]
+    trait Counter {
+        async fn increment(&self, index: usize);
+        async fn read(&self, index: usize) -> u64;
+        #[concurrent]
+        async fn read_gift(&self, gift: CounterRef, index: usize) -> u64;
+    }
+
+    #[derive(Default)]
+    struct Counts([AtomicU64; TASK_COUNT]);
+
+    impl Counter for Counts {
+        async fn increment(&self, index: usize) {
+            // A gift with an outdated fence would overtake this call.
+            tokio::time::sleep(Duration::from_millis(2)).await;
+            self.0[index].fetch_add(1, Relaxed);
+        }
+
+        async fn read(&self, index: usize) -> u64 {
+            self.0[index].load(Relaxed)
+        }
+
+        async fn read_gift(&self, gift: CounterRef, index: usize) -> u64 {
+            gift.read(index).await.unwrap()
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+    async fn keep_gift_order_while_several_threads_call_and_give_one_reference() {
+        let (giver, mut nodes, mut references) = (Node::bind("127.0.0.1:0").await.unwrap(), Vec::new(), Vec::new());
+        for index in 0..=TASK_COUNT as u8 {
+            let builder = Node::builder().key(NodeKey::from_bytes([index; 32])).listen(([127, 0, 0, 1], 0).into());
+            let node = builder.start().await.unwrap();
+            let uri = node.publish("counter", &CounterRef::new(&node, Counts::default())).unwrap();
+            references.push(giver.connect::<CounterRef>(&uri).await.unwrap());
+            nodes.push(node);
+        }
+        let (shared, mut tasks) = (references.pop().unwrap(), tokio::task::JoinSet::new());
+        for (index, recipient) in references.into_iter().enumerate() {
+            let shared = shared.clone();
+            tasks.spawn(async move {
+                for expected in 1..=10 {
+                    shared.increment(index).detach().unwrap();
+                    for _ in 0..10 {
+                        assert_eq!(recipient.read_gift(shared.clone(), index).await.unwrap(), expected);
+                    }
+                }
+            });
+        }
+        tasks.join_all().await;
     }
 }
