@@ -137,7 +137,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Conclusion |
 |---|---|
-| [cost-of-a-byte](decisions/transport/cost-of-a-byte.md) | With busy cores, a byte now costs 1.1 times the control's CPU time at the sender and 1.3 times at the receiver, instead of 1.3 and 1.6. A single stream beside idle threads is unchanged, at 76% of the control's rate: the rest is tokio waking those threads, and bypassing the driver did not remove that. |
+| [cost-of-a-byte](decisions/transport/cost-of-a-byte.md) | With four streams, a received byte costs 1.3 to 1.45 times the control's CPU time instead of 1.6. A sent one gained at most 5%, and costs 1.1 to 1.3 times as much. A single stream beside idle threads is unchanged, at 76% of the control's rate: the rest is tokio waking those threads, and bypassing the driver did not remove that. |
 | [datagrams-of-a-session](decisions/transport/datagrams-of-a-session.md) | Each datagram costs a wake-up, so a session's life needs few of them. |
 | [deferred-acks](decisions/transport/deferred-acks.md) | A sparse call takes two datagrams. |
 | [feature-negotiation](decisions/transport/feature-negotiation.md) | The protocol stays 5, and each addition has a bit that only senders consult. It adds 8 bytes to each handshake message. |
@@ -151,7 +151,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [partition-recovery](decisions/transport/partition-recovery.md) | Slow recovery came from `Reconnecting`, which now starts no handshake beside one that is unanswered. |
 | [repair-order](decisions/transport/repair-order.md) | A repair precedes new bytes. |
 | [review-of-the-introduced-handshake](decisions/transport/review-of-the-introduced-handshake.md) | A model's review: the construction holds, but its time bounds, documented losses and tests need corrections. |
-| [secondary-connections](decisions/transport/secondary-connections.md) | A session opens up to one connection for each worker thread, and each stream uses one of them at a time. Four streams between two four-core nodes move 89% of what AES-GCM on four TCP connections does, instead of 38%. |
+| [secondary-connections](decisions/transport/secondary-connections.md) | A session opens up to one connection for each worker thread, and each stream uses one of them at a time. Four streams between two four-core nodes move 88% of what AES-GCM on four TCP connections does on a quiet machine and 60 to 70% on a busy one, instead of 38%. |
 | [secrets](decisions/transport/secrets.md) | Secrets come from no generator in the process. |
 | [session-cost](decisions/transport/session-cost.md) | Tickets spare a returning peer the public-key work. |
 | [session-ownership](decisions/transport/session-ownership.md) | Each session owns its tables, so that limits and threads can follow peers. |

@@ -1,7 +1,7 @@
 # The cost of a byte on one connection
 
-**Conclusion.** With busy cores, a byte now costs 1.1 times the control's CPU time at the sender and 1.3 times at the receiver, instead of 1.3 and
-1.6. A single stream beside idle threads is unchanged, at 76% of the control's rate: the rest is tokio waking those threads, and bypassing the driver did not remove that.
+**Conclusion.** With four streams, a received byte costs 1.3 to 1.45 times the control's CPU time instead of 1.6. A sent one gained at most 5%, and costs 1.1 to
+1.3 times as much. A single stream beside idle threads is unchanged, at 76% of the control's rate: the rest is tokio waking those threads, and bypassing the driver did not remove that.
 
 The control is AES-GCM on TCP. All figures are from `bulk stream` on a shared Xeon machine, as medians of three to five alternating runs. Its rates
 varied by a factor of two, so CPU time decided.

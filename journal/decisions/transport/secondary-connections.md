@@ -1,7 +1,7 @@
 # Secondary connections for a session's streams
 
 **Conclusion.** A session opens up to one connection for each worker thread, and each stream uses one of them at a time. Four streams between two
-four-core nodes move 89% of what AES-GCM on four TCP connections does, instead of 38%.
+four-core nodes move 88% of what AES-GCM on four TCP connections does on a quiet machine and 60 to 70% on a busy one, instead of 38%.
 
 One task encrypts and writes for a connection, and half of its time is the kernel's, so only more connections use more cores.
 
