@@ -127,7 +127,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [history-checking](decisions/testing/history-checking.md) | Every call is checked, from summaries of logs that survive a kill. |
 | [independent-check](decisions/testing/independent-check.md) | A second program and checker test the promises without their authors' assumptions. |
 | [kernel-links](decisions/testing/kernel-links.md) | The kernel queues the grid's links, with one `tbf` on an `ifb` device for each direction, and a forwarder only adds delays. `gigabytes` then takes 2.3 cores on plain sockets; with delays, only one of six runs kept up with 2.4 GB/s, on shared cores. |
-| [persistent-workloads](decisions/testing/persistent-workloads.md) | A shard appends execution counts and upload offsets to a mapped log, and a resumable artifact is compared byte for byte with its generated content. `crash.toml` passes at a fifth of its size. Off loopback, eight times as many calls end unknown. |
+| [persistent-workloads](decisions/testing/persistent-workloads.md) | A shard appends execution counts and upload offsets to a mapped log, and a resumable artifact is compared byte for byte with its generated content. `crash.toml` passes at a fifth of its size. Off loopback, the kernel's limit on ICMP errors makes six times as many calls end unknown. |
 | [replicas-in-the-grid](decisions/testing/replicas-in-the-grid.md) | The seed chooses every host, so the grid has no use for a `ReplicaSet`. |
 | [restart-models](decisions/testing/restart-models.md) | Six small models replace one large one. They show that a revocation log must not be purged, and an eviction must not be cut off, by the wall clock: tokens need a sequence number of the log. |
 | [simulation](decisions/testing/simulation.md) | The simulator drives the production state machine, with real cryptography. |

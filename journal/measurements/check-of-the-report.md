@@ -34,10 +34,13 @@ Each row has 35 to 45 jobs. Figures are means in ms, and phases below 1 ms are o
 | The same, scheduler to shard, after a giver's call | `fence` 101 | `fence` |
 | A planned service time of 100 ms | Total 1.2, since it is subtracted | |
 | Links of 8 Mbit/s, 200 KB | | `transfer` 229 and 266; the link needs 209 |
+| Shards behind 40 Mbit/s, which artifacts of 2 MB overload | `network` 32 | `transfer` 1,333 and 2,719, against 420 alone; no `admission` |
 | Shards pause for 1.5 s | **`fence` 196**: [a bug of the library](../bugs/call-state/socket-wait-reported-as-fence.md) | Downloads `host_queue` 591; uploads **`transfer` 376** |
 
-An upload's phases omitted the call's wait at the host, because it can overlap the stream's. It now counts as far as no other phase covers it.
-The test suite covers `lateness`, `delivery`, `host_queue` and `reader`. Nothing was injected into `preparation`, `worker`, `admission` or `source`.
+An upload's phases omitted the call's wait at the host, because it can overlap the stream's. It now counts as far as no other wait covers it.
+With both fixes, the paused shards give `host_queue` 201 for jobs and 373 for uploads, on an unoptimized build.
+The test suite covers `lateness`, `delivery`, `host_queue` and `reader`. Nothing was injected into `preparation`, `worker` or `source`. Streams that share a full link
+showed no `admission`, so that phase is unconfirmed.
 
 ## Two tests that failed under load
 

@@ -1,7 +1,7 @@
 # Persistent objects and resumable artifacts in the grid
 
 **Conclusion.** A shard appends execution counts and upload offsets to a mapped log, and a resumable artifact is compared byte for byte with its
-generated content. `crash.toml` passes at a fifth of its size. Off loopback, eight times as many calls end unknown.
+generated content. `crash.toml` passes at a fifth of its size. Off loopback, the kernel's limit on ICMP errors makes six times as many calls end unknown.
 
 ## The execution index
 
@@ -30,7 +30,10 @@ Single runs on a shared machine. No history had a violation, and no reference br
 |---|---|---|
 | `crash.toml`, 1,286 processes, 40,000 calls/s, loopback | 99.7% | 886 |
 | The same in five namespaces, 202 processes, 10,000 calls/s | 97.7% | 1,763 |
+| The same with `icmp_ratemask = 0` | 99.6% | 292 |
 | `crash-small.toml`, behind links; 9 artifacts resumed | 94.9% | 651 |
 
 On loopback every holder learned that the port was closed. In namespaces, 23 of 41 learned of the crash only from the successor, and transmitted calls
-until then. The guess, not tested, is Linux's limit on the rate of ICMP errors, from which loopback is exempt.
+until then. The cause is Linux's limit on the rate of ICMP errors, from which loopback is exempt: without it, all 35 learned of the closed port.
+
+`faults-small.toml` also passes, with two seeds, when 70% of its objects are persistent and its artifacts resumable.

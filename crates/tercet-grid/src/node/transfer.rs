@@ -86,9 +86,11 @@ fn upload(
         let (result, timings) = call.timed().await;
         // The call's later phases overlap the stream's.
         let is_before_stream = |&(phase, _): &_| matches!(phase, TimingPhase::Handshake | TimingPhase::Fence);
+        let is_wait =
+            |&(phase, _): &_| matches!(phase, TimingPhase::Admission | TimingPhase::Source | TimingPhase::Reader);
         let stream_timings = tracker.timings();
-        let phases = || timings.iter().filter(is_before_stream).chain(stream_timings.iter());
-        // The wait at the host counts as far as no phase of the stream already covers it.
+        let phases = || timings.iter().filter(is_before_stream).chain(stream_timings.iter().filter(is_wait));
+        // The wait at the host counts as far as no wait of the stream already covers it.
         let uncovered = timings.total().saturating_sub(phases().map(|(_, duration)| duration).sum());
         record_timings(phases().chain([(TimingPhase::Queue, timings.get(TimingPhase::Queue).min(uncovered))]));
         match (history.record_end(sent, result.as_ref().map(|(reply, _)| reply)), result) {
