@@ -43,7 +43,8 @@ The third row includes unrelated changes, among them persistence. The fourth als
 | 4,000 on 400, cold | 110 (110–110) | 96 (90–96) | 60 |
 | Warm | 48 (45–50) | 39 (38–39) | 13 |
 
-Under heavier load, four runs of the last row gave 61 to 80 before and 45 to 74 after.
+Under heavier load, four runs of the last row gave 61 to 80 before and 45 to 74 after. On an idle AMD EPYC machine, three runs gave 47 and 36 for that row, 99 and 91 cold,
+and 12.3 and 12.2 for 400 warm references.
 
 Through Python, with 32 shards, the interpreter has most of the time. In three runs, 400 references took 9.6 to 15.7 ms before and 10.9 to 14.2 after, and 4,000 took 94 to 107 and 85 to 107.
 

@@ -75,7 +75,7 @@ The substitute references at the sender are gone.
 | Final, three runs alternating with the first row | 439 to 465 | 733 to 835 | 4.1 to 4.2 |
 
 With one gift, four cores made 70 to 114 before and 99 to 120 after, and one core 38 to 43 and 44 to 52. Spinning for 200 µs instead of 30 gave 504 and 679 beside 662 and 831, and was not kept.
-The machine was shared.
+The machine was shared. On an idle AMD EPYC machine, one core went from 424 to 466, and four from 376 to 783.
 
 ## What stands in the way
 
