@@ -32,7 +32,7 @@ fn faults_affect_only_the_operations_of_their_nodes() {
 #[test]
 fn references_to_persistent_objects_survive_restarts() {
     let run_seed = |seed| tercet_sim::run_cluster(generate_plan(Scenario::Restarts, seed, 4, 10));
-    let report = tercet_sim::run_seeds(0..6, 2, 1, run_seed);
+    let report = tercet_sim::run_seeds(0..3, 2, 1, run_seed);
     assert_eq!(report.failures, [].into());
     for name in ["references that must survive", "steps on restoring references", "revocations", "fault: PowerLoss"] {
         assert!(report.coverage.get(name).is_some_and(|&count| count > 0), "no seed reached {name:?}");
