@@ -79,15 +79,7 @@ impl Link {
         }
     }
 
-    /// Measures the round trip of the datagram path if that works, and otherwise of the connection.
-    pub fn request_probe(&mut self) {
-        if self.uses_datagrams() {
-            self.datagram.is_ping_due = true;
-        } else if self.connection.is_validated() {
-            self.connection.activity_mut().is_ping_due = true;
-        }
-    }
-
+    /// Measures the round trip of the datagram path, if that works.
     pub fn request_ping(&mut self) {
         self.datagram.is_ping_due |= self.datagram.is_proven();
     }

@@ -11,7 +11,7 @@ use super::timers::{MAX_ACK_DELAY, PROBE_INTERVAL};
 use super::{Link, LinkEvent, Transport};
 use crate::Time;
 use crate::packet::{Ack, ChannelId, Frame, PathKind, SealedHeader, Segment, SegmentHeader, Source, Timestamp};
-use crate::transfer::Direction;
+use crate::transfer::{Direction, MIN_BULK_BYTES, Traffic};
 use crate::wire::{Malformed, Wire};
 
 impl Link {
@@ -39,7 +39,7 @@ impl Link {
         }
         if is_fresh {
             self.record_source(transport, source, length);
-            self.record_timestamp(transport, &timestamp);
+            self.record_timestamp(transport, &timestamp, length);
             if header.path == PathKind::Datagram {
                 self.datagram.mtu.record_arrival(transport, length);
             }
@@ -93,7 +93,7 @@ impl Link {
         self.update_paths(transport, source, length, is_first);
     }
 
-    fn record_timestamp(&mut self, transport: &mut Transport, timestamp: &Timestamp) {
+    fn record_timestamp(&mut self, transport: &mut Transport, timestamp: &Timestamp, length: usize) {
         let now = transport.now;
         if self.liveness.is_idle(now) {
             self.recent_message_count = 0;
@@ -107,7 +107,7 @@ impl Link {
             self.clock.limit_estimate(now - echo);
             // An earlier echo measures this node's stall, and a socket buffer can hold many of them.
             if echo >= transport.resumed_at {
-                self.record_round_trip(transport, [echo, timestamp.sent_at, now]);
+                self.record_round_trip(transport, [echo, timestamp.sent_at, now], length);
             }
         } else if self.clock.estimate_time(now) - timestamp.sent_at > PROBE_INTERVAL {
             // Only a round trip tells a delayed packet from a clock that has stopped.
@@ -117,11 +117,16 @@ impl Link {
         self.acks.end_deferral(now);
     }
 
-    fn record_round_trip(&mut self, transport: &mut Transport, times: [Time; 3]) {
+    fn record_round_trip(&mut self, transport: &mut Transport, times: [Time; 3], packet_length: usize) {
         let (sample, peer) = (times[2] - times[0], self.datagram.peer_address.ip());
         self.recovery.round_trip.add_sample(sample);
         self.liveness.set_round_trip(sample);
-        transport.transfers.add_round_trip(self.key, peer, times, self.min_round_trip());
+        let traffic = match packet_length.max(self.sender.backlog().unacknowledged) {
+            ..MIN_BULK_BYTES => Traffic::Messages,
+            _ if self.connection.carries_bulk() => Traffic::Connection,
+            _ => Traffic::Datagrams,
+        };
+        transport.transfers.add_round_trip(self.key, peer, &mut self.recovery.path_delays, times, traffic);
         transport.round_trip.add_sample(sample);
     }
 

@@ -12,6 +12,7 @@ use crate::config::KIB;
 use crate::packet::BASE_DATAGRAM_BYTES;
 use crate::statistics::LossRate;
 use crate::timers::{Jitter, PROBE_INTERVAL, compute_max_backoff};
+use crate::transfer::PathDelays;
 
 /// Bulk data belongs on a connection, so the window stays small.
 pub(super) const MAX_WINDOW_BYTES: usize = 96 * KIB;
@@ -49,6 +50,7 @@ pub(super) struct Recovery {
     /// Consecutive timeouts.
     timeout_count: u8,
     unacknowledged_since: Time,
+    pub path_delays: PathDelays,
     /// Only for statistics.
     pub loss_rate: LossRate,
 }

@@ -202,7 +202,7 @@ impl Transport {
     /// Whether loopback data or a grant waits for its session.
     #[inline]
     pub fn has_inputs(&self) -> bool {
-        self.loopback_data.len() + self.loopback_messages.len() > 0 || self.transfers.has_action(self.now)
+        self.loopback_data.len() + self.loopback_messages.len() > 0 || self.transfers.is_grant_due(self.now)
     }
 
     /// Returns the earliest deadline that belongs to no session.

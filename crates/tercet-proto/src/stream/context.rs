@@ -74,7 +74,15 @@ impl StreamContext<'_, '_> {
         demand: usize,
         remaining_bytes: usize,
     ) -> usize {
-        self.take_allowance(direction, demand, rank_payload(remaining_bytes))
+        if self.would_waste_allowance(direction) {
+            return 0;
+        }
+        let has_own_share =
+            self.update_scheduler(direction, |scheduler, now, key| scheduler.admit_payload(now, key, demand));
+        // Beyond that share, a higher rank would leave nothing to short streams.
+        let rank =
+            if has_own_share == Some(true) { Some(remaining_bytes as u64) } else { rank_payload(remaining_bytes) };
+        self.take_allowance(direction, demand, rank)
     }
 
     /// A suspect peer would waste the share of others, and so would one that receives nothing. Its session advances once it
@@ -97,23 +105,24 @@ impl StreamContext<'_, '_> {
             held_bytes: totals.held,
             unacknowledged_bytes: held.unacknowledged,
             is_backlogged: held.unsent > 0,
-            has_pending_source: totals.pending_count > 0,
             round_trip: self.link.min_round_trip(),
         };
         self.update_scheduler(direction, |scheduler, now, key| scheduler.report_usage(now, key, usage));
+        if self.update_scheduler(direction, |scheduler, _, key| scheduler.poll_probe(key)) == Some(true) {
+            _ = self.link.schedule().map(|(link, _)| link.request_ping());
+        }
     }
 
     /// `min_length` is what the channel's length is known to reach.
     pub(super) fn write_channel(&mut self, channel: ChannelId, bytes: Bytes, min_length: u64) {
-        let needs_ack = self.update_scheduler(Direction::Outgoing, |scheduler, now, key| {
-            scheduler.record_transfer(now, key, bytes.len());
-            scheduler.poll_ack_request(now, key, bytes.len())
+        self.update_scheduler(Direction::Outgoing, |scheduler, now, key| {
+            scheduler.record_transfer(now, key, bytes.len())
         });
         // Smaller grants indicate a rate at which datagrams cost little CPU time, and their losses are a useful signal.
-        let is_bulk = min_length > MAX_SHORT_STREAM_BYTES.into() && bytes.len() >= 3 * MIN_WINDOW_BYTES;
+        let is_bulk = min_length > MAX_SHORT_STREAM_BYTES.into() && bytes.len() >= 2 * MIN_WINDOW_BYTES;
         _ = self.link.schedule().map(|(link, transport)| link.prepare_write(transport, is_bulk));
         self.link.write_channel(channel, bytes);
-        if needs_ack == Some(true) {
+        if self.is_contended(Direction::Outgoing) {
             _ = self.link.schedule().map(|(link, _)| link.request_ack());
         }
     }

@@ -391,8 +391,7 @@ impl Metered for Sender {
         let uncredited = self.offset.saturating_sub(self.limit.unwrap_or(0)) as usize;
         // The last chunk already has the rank of its length.
         let held = if self.find_remainder() == Some(self.held_bytes as u64) { 0 } else { self.held_bytes };
-        let pending_count = usize::from(self.source == Source::Reading(0));
-        Usage { stream_count: 1, buffered, uncredited, expected, held, pending_count, ..Usage::default() }
+        Usage { stream_count: 1, buffered, uncredited, expected, held, ..Usage::default() }
     }
 }
 

@@ -23,8 +23,6 @@ pub(super) struct Usage {
     pub expected: usize,
     /// What sources have produced and could not write yet.
     pub held: usize,
-    /// The sources that are pending without a buffer.
-    pub pending_count: usize,
     /// Unused credit beyond each stream's minimum window.
     pub promised: usize,
 }

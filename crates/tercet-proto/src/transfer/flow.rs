@@ -1,12 +1,11 @@
-//! The transfers of one session in one direction: what they hold of the node's window, and their priority.
+//! The transfers of one session in one direction, and their priority.
 
 use std::time::Duration;
 
-use super::Usage;
+use super::exemption::{EXEMPTION_AGE, Exemption, MIN_EXEMPT_BYTES};
 use super::lengths::RecentLengths;
-use super::node::LinkStatus;
-use super::queue::Priority;
-use super::rate::EFFICIENT_GRANT_BYTES;
+use super::pacer::PacerStatus;
+use super::rate::MAX_QUEUE_DEPTH;
 use crate::Time;
 use crate::time::Timer;
 
@@ -14,51 +13,49 @@ use crate::time::Timer;
 const TRICKLE_BYTES_PER_MILLISECOND: u64 = 64;
 /// A flow that was unused for this long starts anew.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
-/// A flow has in flight at most what its path delivers in this time and two round trips, beyond two grants of at most this size.
-/// Slow peers therefore leave the window to further flows.
-const MAX_FIRST_GRANT_BYTES: usize = 128 << 10;
-/// A source that is pending keeps its grant for this long. Otherwise every waiting source would be polled in the meantime.
-const MAX_SOURCE_PAUSE: Duration = Duration::from_millis(1);
-const ACK_GRANT_SHARE: f64 = 0.5;
-const CHARGE_HORIZONS: f64 = 1.0;
-const SAFE_CREDIT_SHARE: f64 = 0.125;
-const MIN_SAFE_CREDIT_BYTES: f64 = 8192.0;
-const HORIZON_SECONDS: f64 = 0.008;
+const MIN_LONG_BYTES: u64 = 256 << 10;
+/// A flow that has moved less, such as one that follows a log, takes too little CPU time to count as running.
+const MIN_RUNNING_BYTES: u64 = 32 << 10;
+/// A source that is pending for longer waits for something else than the CPU.
+const MAX_RUNNING_PAUSE: Duration = Duration::from_millis(1);
+const MIN_FLOW_LIMIT_BYTES: usize = 8 << 10;
+/// On a long round trip, a flow with a known remainder keeps its priority until it has this share of the rate. Within the
+/// limit of a short one, all flows would take turns.
+const DISTANT_FLOW_SHARE: f64 = 0.15;
+/// The oldest flow needs several times the limit on bytes in flight to use its share of the link.
+pub(super) const MAX_SATURATION: u8 = 4;
 
 #[derive(Default)]
 pub(super) struct Flow {
-    passed_over_at: Time,
+    started_at: Time,
+    /// Since when none of its transfers was about to end.
+    pub passed_over_at: Time,
     active_at: Time,
     pub transferred_bytes: u64,
     /// The granted bytes that the session has not taken yet.
     pub allowance: usize,
     /// The bytes that it has taken and not transferred yet.
-    prepaid_bytes: usize,
-    in_flight_bytes: usize,
+    pub prepaid_bytes: usize,
+    pub in_flight_bytes: usize,
     /// The part of `in_flight_bytes` that is recent enough to occupy the node's link.
-    charged_bytes: usize,
-    /// What was charged in the lifetime that ends at `charge_expiry`.
-    recent_bytes: usize,
-    charge_expiry: Time,
-    /// Its deliveries, which decay within the horizon of its path, and the time of the latest.
-    delivered_bytes: f64,
-    delivered_at: Time,
-    /// What it has written since it last requested an acknowledgement.
-    unrequested_bytes: usize,
-    is_backlogged: bool,
-    has_pending_source: bool,
+    pub charged_bytes: usize,
+    /// What was charged since `timer` was armed.
+    pub recent_bytes: usize,
+    /// Its path has not sent all of its bytes.
+    pub is_backlogged: bool,
     /// What it must still write before its sources hold no chunk.
     held_bytes: usize,
     pub last_grant: Grant,
+    /// It counts toward the partition's running flows.
+    pub was_running: bool,
     /// Present while it waits for a grant.
     pub request: Option<Request>,
     /// Its entry in the queue.
     pub priority: Option<Priority>,
     pub round_trip: Duration,
     pub timer: Timer,
-    pub is_incoming: bool,
-    /// It bypasses the node's rate until its round trip shows a queue.
-    pub is_exempt: bool,
+    /// While it is present, the flow is no part of the node's measurements and limits.
+    pub exemption: Option<Box<Exemption>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -69,7 +66,9 @@ pub(super) struct Grant {
     pub is_by_age: bool,
     /// It continued the chunk that an earlier grant had begun.
     is_for_held_bytes: bool,
-    pub time: Time,
+    time: Time,
+    /// Until when the flow counts as running if it has bytes in flight.
+    pub expiry: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,13 +78,23 @@ pub(super) struct Request {
     pub is_predicted: bool,
 }
 
+/// The lowest is served first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Priority {
+    /// Its bytes in flight, in multiples of their limit. More would probably wait for the flow's path.
+    pub saturation: u8,
+    pub remaining_bytes: u64,
+    started_at: Time,
+}
+
 impl Flow {
     pub fn record_activity(&mut self, now: Time) {
         let elapsed = now - self.active_at;
         if self.request.is_some() {
             self.active_at = now;
-        } else if self.active_at == Time::ZERO || (elapsed >= IDLE_TIMEOUT && self.charged_bytes == 0) {
-            (self.passed_over_at, self.active_at, self.transferred_bytes) = (now, now, 0);
+        } else if elapsed >= IDLE_TIMEOUT && self.charged_bytes == 0 {
+            (self.started_at, self.passed_over_at, self.active_at, self.transferred_bytes) = (now, now, now, 0);
+            self.exemption = None;
         } else if let milliseconds @ 1.. = elapsed.as_millis() as u64 {
             self.transferred_bytes =
                 self.transferred_bytes.saturating_sub(milliseconds * TRICKLE_BYTES_PER_MILLISECOND);
@@ -93,20 +102,23 @@ impl Flow {
         }
     }
 
-    /// Returns what it holds of the node's window.
-    pub fn count_charge(&self) -> usize {
-        if self.is_exempt { 0 } else { self.charged_bytes + self.allowance }
-    }
-
-    /// Whether its path carries none of its bytes.
-    pub fn is_idle(&self) -> bool {
-        self.in_flight_bytes == 0
+    pub fn count_allowance(&self) -> usize {
+        self.allowance.saturating_add(self.exemption.as_ref().map_or(0, |exemption| exemption.allowance))
     }
 
     pub fn consume_allowance(&mut self, byte_count: usize) {
+        if let Some(exemption) = &mut self.exemption {
+            exemption.allowance = exemption.allowance.saturating_sub(byte_count.saturating_sub(self.allowance));
+        }
         self.allowance = self.allowance.saturating_sub(byte_count);
         self.prepaid_bytes += byte_count;
         self.set_in_flight(self.in_flight_bytes + byte_count);
+    }
+
+    /// Whether it is new, and waits for more than a few grants.
+    pub fn needs_exemption(&self, now: Time) -> bool {
+        let is_long = |request: Request| request.is_predicted || request.remaining_bytes >= MIN_EXEMPT_BYTES;
+        self.exemption.is_none() && now - self.started_at < EXEMPTION_AGE && self.request.is_some_and(is_long)
     }
 
     /// Returns how many of `byte_count` bytes were not prepaid.
@@ -114,42 +126,7 @@ impl Flow {
         let prepaid_bytes = byte_count.min(self.prepaid_bytes);
         self.prepaid_bytes -= prepaid_bytes;
         self.transferred_bytes += byte_count as u64;
-        self.held_bytes = self.held_bytes.saturating_sub(byte_count);
         byte_count - prepaid_bytes
-    }
-
-    /// Returns whether the `byte_count` bytes that were just written need a prompt acknowledgement.
-    pub fn poll_ack_request(&mut self, byte_count: usize, status: &LinkStatus) -> bool {
-        self.unrequested_bytes += byte_count;
-        let is_due = self.unrequested_bytes as f64
-            >= status.grant_bytes.min(self.compute_limit(status) / 2) as f64 * ACK_GRANT_SHARE;
-        if is_due {
-            self.unrequested_bytes = 0;
-        }
-        is_due
-    }
-
-    pub fn record_delivery(&mut self, now: Time, byte_count: usize, status: &LinkStatus) {
-        let elapsed = now - std::mem::replace(&mut self.delivered_at, now);
-        self.delivered_bytes /= 1.0 + elapsed.div_duration_f64(self.compute_horizon(status));
-        self.delivered_bytes += byte_count as f64;
-    }
-
-    /// Returns the granted bytes that the session does not use.
-    pub fn apply_usage(&mut self, now: Time, usage: Usage) -> usize {
-        let unused_bytes = self.allowance + self.prepaid_bytes.saturating_sub(usage.expected_bytes);
-        // A flow that has moved little, such as one that follows a log, usually stays pending.
-        let keeps_grant = usage.has_pending_source
-            && now < self.last_grant.time + MAX_SOURCE_PAUSE
-            && !(1..EFFICIENT_GRANT_BYTES as u64).contains(&self.transferred_bytes);
-        self.allowance = if keeps_grant { unused_bytes } else { 0 };
-        (self.prepaid_bytes, self.has_pending_source) = (self.prepaid_bytes.min(usage.expected_bytes), keeps_grant);
-        (self.is_backlogged, self.round_trip) = (usage.is_backlogged, usage.round_trip);
-        // A grant for held bytes earns no priority for further ones, which the session's other streams may have read.
-        self.held_bytes =
-            if self.last_grant.is_for_held_bytes { self.held_bytes.min(usage.held_bytes) } else { usage.held_bytes };
-        self.set_in_flight(usage.expected_bytes + usage.unacknowledged_bytes);
-        if self.is_exempt { 0 } else { unused_bytes - self.allowance }
     }
 
     /// Without `remaining_bytes`, the flow's priority follows the prediction of `lengths`.
@@ -163,83 +140,46 @@ impl Flow {
             Some(self.request.filter(|earlier| !earlier.is_predicted).map_or(request, |earlier| earlier.min(request)));
     }
 
-    /// Ends its request with about `byte_count` bytes. A short transfer gets all of its bytes, and the one that finds its end.
-    pub fn receive_grant(&mut self, now: Time, byte_count: usize, is_by_age: bool, status: &LinkStatus) {
+    /// Ends its request. It counts as running for at most `lifetime` and two round trips.
+    pub fn receive_grant(&mut self, now: Time, byte_count: usize, is_by_age: bool, lifetime: Duration) {
         let is_for_held_bytes = self.is_finishing_chunk();
-        let mut byte_count = byte_count.min(self.compute_limit(status).saturating_sub(self.charged_bytes).max(1));
-        byte_count = byte_count.min(self.compute_safe_credit());
-        let is_short = |request: &Request| !request.is_predicted && request.remaining_bytes < 2 * byte_count as u64;
-        if is_for_held_bytes {
-            // With a byte to spare, the source would produce another chunk.
-            byte_count = if self.held_bytes < byte_count * 3 / 2 { self.held_bytes } else { byte_count };
-        } else if let Some(request) = self.request.filter(is_short) {
-            // A session with a series of short transfers must not stay the oldest.
-            (byte_count, self.passed_over_at) = (byte_count.max(request.remaining_bytes as usize + 1), now);
+        self.last_grant = Grant {
+            byte_count,
+            is_by_age: is_by_age || (is_for_held_bytes && self.last_grant.is_by_age),
+            is_for_held_bytes,
+            time: now,
+            expiry: now + lifetime + 2 * self.round_trip,
+        };
+        // A session with a series of short transfers must not stay the oldest.
+        if self.request.take().is_some_and(|request| request.ends_within(byte_count)) {
+            self.passed_over_at = now;
         }
-        let is_by_age = is_by_age || (is_for_held_bytes && self.last_grant.is_by_age);
-        self.last_grant = Grant { byte_count, is_by_age, is_for_held_bytes, time: now };
-        (self.request, self.allowance) = (None, byte_count);
+        // With a byte to spare, the source would produce another chunk.
+        self.allowance = if is_for_held_bytes { byte_count.min(self.held_bytes) } else { byte_count };
+        self.held_bytes = self.held_bytes.saturating_sub(byte_count);
     }
 
-    /// Ends its request with a slow start's bytes, which double in each round trip.
-    pub fn grant_slow_start(&mut self) {
-        let limit =
-            EFFICIENT_GRANT_BYTES + 2 * self.transferred_bytes.saturating_sub(self.in_flight_bytes as u64) as usize;
-        self.allowance = limit.saturating_sub(self.in_flight_bytes);
-        self.request.take_if(|_| self.allowance > 0);
+    /// Whether it waits for a grant, and has no bytes on its path.
+    pub fn is_waiting(&self) -> bool {
+        self.request.is_some() && self.in_flight_bytes == 0
     }
 
-    /// Returns `None` unless it waits for the node's window, and not for its own path.
-    pub fn compute_priority(&self, status: &LinkStatus) -> Option<Priority> {
-        let (request, bytes) =
-            (self.request?, if self.is_backlogged { self.in_flight_bytes } else { self.charged_bytes });
-        let rank = if self.is_finishing_chunk() { self.held_bytes as u64 } else { request.remaining_bytes };
-        let limit = self.compute_limit(status);
-        (!self.is_exempt && bytes + status.grant_bytes.min(limit / 2) <= limit).then_some(Priority {
-            is_speculative: self.charged_bytes >= self.compute_safe_credit(),
-            rank,
-            passed_over_at: self.passed_over_at,
-        })
-    }
-
-    /// Stops charging an unused grant, and the bytes that a slow or paused peer has held for a whole lifetime.
-    /// Returns the former.
-    pub fn expire_charges(&mut self, now: Time) -> usize {
-        if now >= self.charge_expiry {
-            self.charged_bytes = self.charged_bytes.min(std::mem::take(&mut self.recent_bytes));
-            self.charge_expiry = Time::ZERO;
+    /// In the fallback a backlog is expected, unless it lasts.
+    pub fn compute_priority(&self, status: &PacerStatus) -> Option<Priority> {
+        let Request { remaining_bytes, is_predicted } = self.request?;
+        let mut max_charged_bytes = status.max_flow_bytes.max(MIN_FLOW_LIMIT_BYTES);
+        if !is_predicted && !status.is_fallback {
+            let seconds = self.round_trip.saturating_sub(MAX_QUEUE_DEPTH).as_secs_f64();
+            max_charged_bytes += (DISTANT_FLOW_SHARE * status.rate * seconds) as usize;
         }
-        if now >= self.last_grant.time + MAX_SOURCE_PAUSE { std::mem::take(&mut self.allowance) } else { 0 }
-    }
-
-    /// Returns when [`Self::expire_charges`] has work.
-    pub fn update_expiry(&mut self, now: Time, status: &LinkStatus) -> Time {
-        if self.charged_bytes == 0 {
-            self.charge_expiry = Time::ZERO;
-        } else if self.charge_expiry == Time::ZERO {
-            self.charge_expiry = now + self.compute_horizon(status).mul_f64(CHARGE_HORIZONS);
-        }
-        match (self.allowance, self.charged_bytes) {
-            (1.., _) if self.has_pending_source => self.last_grant.time + MAX_SOURCE_PAUSE,
-            (_, 1..) => self.charge_expiry,
-            _ => Time::MAX,
-        }
-    }
-
-    /// Credit beyond the end of a stream leaves the link idle, so one of unknown length gets a share of its predicted rest.
-    fn compute_safe_credit(&self) -> usize {
-        let request = self.request.filter(|request| request.is_predicted && self.is_incoming);
-        request.map_or(usize::MAX, |request| {
-            (request.remaining_bytes as f64 * SAFE_CREDIT_SHARE).max(MIN_SAFE_CREDIT_BYTES) as usize
-        })
-    }
-
-    fn compute_horizon(&self, status: &LinkStatus) -> Duration {
-        Duration::from_secs_f64(HORIZON_SECONDS) + 2 * status.flight_time.max(self.round_trip)
-    }
-
-    fn compute_limit(&self, status: &LinkStatus) -> usize {
-        2 * status.grant_bytes.min(MAX_FIRST_GRANT_BYTES) + self.delivered_bytes as usize
+        let multiple = if self.is_backlogged && (!status.is_fallback || self.is_late()) {
+            usize::MAX
+        } else {
+            self.charged_bytes / max_charged_bytes
+        };
+        let saturation = multiple.min(MAX_SATURATION.into()) as u8;
+        let remaining_bytes = if self.is_finishing_chunk() { self.held_bytes as u64 } else { remaining_bytes };
+        Some(Priority { saturation, remaining_bytes, started_at: self.started_at })
     }
 
     /// Whether it ranks by the rest of its chunk, so that it holds no memory during a longer wait.
@@ -247,9 +187,49 @@ impl Flow {
         self.request.is_some_and(|request| (1..request.remaining_bytes).contains(&(self.held_bytes as u64)))
     }
 
-    fn set_in_flight(&mut self, byte_count: usize) {
+    /// A grant for held bytes earns no priority for further ones, which the session's other streams may have read.
+    pub fn set_held_bytes(&mut self, byte_count: usize) {
+        self.held_bytes = if self.last_grant.is_for_held_bytes { self.held_bytes.min(byte_count) } else { byte_count };
+    }
+
+    /// Whether it still uses its latest grant: for bytes in flight, or in a wait for its source or for credit.
+    pub fn is_running(&self, now: Time) -> bool {
+        now < self.find_running_end()
+            && !self.is_waiting()
+            && !(1..MIN_RUNNING_BYTES).contains(&(self.transferred_bytes + self.prepaid_bytes as u64))
+    }
+
+    pub fn find_running_end(&self) -> Time {
+        let Grant { time, expiry, .. } = self.last_grant;
+        if self.in_flight_bytes > 0 { expiry } else { expiry.min(time + MAX_RUNNING_PAUSE) }
+    }
+
+    /// Whether its transfers are worth a connection.
+    pub fn is_long(&self) -> bool {
+        self.transferred_bytes.max(self.request.map_or(0, |request| request.remaining_bytes)) > MIN_LONG_BYTES
+    }
+
+    /// Whether most of its bytes in flight have waited for its path.
+    pub fn is_late(&self) -> bool {
+        self.in_flight_bytes > 2 * self.charged_bytes
+    }
+
+    pub fn set_in_flight(&mut self, byte_count: usize) {
         let previous = std::mem::replace(&mut self.in_flight_bytes, byte_count);
-        self.charged_bytes = (self.charged_bytes + byte_count).saturating_sub(previous);
+        self.charged_bytes =
+            if self.exemption.is_some() { 0 } else { (self.charged_bytes + byte_count).saturating_sub(previous) };
         self.recent_bytes = (self.recent_bytes + byte_count.saturating_sub(previous)).min(self.charged_bytes);
+    }
+}
+
+impl Request {
+    pub fn ends_within(self, byte_count: usize) -> bool {
+        !self.is_predicted && self.remaining_bytes <= byte_count as u64
+    }
+}
+
+impl Priority {
+    pub fn is_close_to(self, earlier: Self) -> bool {
+        self.remaining_bytes - self.remaining_bytes / 8 <= earlier.remaining_bytes
     }
 }

@@ -1,16 +1,22 @@
-//! The scheduling of a node's own network link (`journal/decisions/streams/transfer-rounds.md`).
+//! The scheduling of a node's own network link (`journal/decisions/streams/transfer-scheduler.md`).
 //!
 //! A sender asks its [`TransferScheduler`] before it writes bytes of a stream or large payload, and a receiver before it
 //! grants credit for them. The rate therefore covers both paths, and a queued transfer has no backlog that needs a
 //! connection. Small messages, acknowledgements and handshakes bypass it.
 
+mod age_share;
+mod base_delay;
+mod capacity;
+mod concurrency;
 mod contention;
+mod exemption;
+mod fallback;
 mod flow;
+mod foreign_delay;
 mod lengths;
-mod node;
 mod one_way_delay;
+mod pacer;
 mod probe;
-mod queue;
 mod rate;
 mod scheduler;
 #[cfg(test)]
@@ -20,7 +26,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use self::probe::RoundTrip;
+use self::base_delay::BaseDelay;
+use self::one_way_delay::OneWayDelays;
 pub(crate) use self::scheduler::TransferScheduler;
 use crate::config::KIB;
 use crate::io::SessionKey;
@@ -31,9 +38,8 @@ pub(crate) const MIN_BULK_BYTES: usize = KIB;
 /// A message of up to this size never waits for a scheduler.
 pub(crate) const MAX_UNSCHEDULED_BYTES: usize = 8 * KIB;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) enum Direction {
-    #[default]
     Outgoing,
     Incoming,
 }
@@ -46,20 +52,24 @@ pub(crate) struct Usage {
     pub unacknowledged_bytes: usize,
     /// What remains of the chunks that sources have produced, and that did not fit their grants.
     pub held_bytes: usize,
-    /// The transfer that wants a grant has earlier bytes that wait for its path.
     pub is_backlogged: bool,
-    pub has_pending_source: bool,
     pub round_trip: Duration,
 }
 
-/// What a scheduler needs its partition to do.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Action {
-    /// The session has received an allowance.
-    AdvanceSession(SessionKey),
-    SendPing(SessionKey),
-    /// That partition must call [`Transfers::wake`].
-    WakePartition(u8),
+/// What a session was transferring when it measured a round trip.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Traffic {
+    Messages,
+    Datagrams,
+    /// The round trip includes the wait behind the session's own bytes: in both sockets, and at the link of a slower peer.
+    Connection,
+}
+
+/// The delays of one session's path without queueing.
+#[derive(Default)]
+pub(crate) struct PathDelays {
+    round_trip: BaseDelay,
+    one_way: OneWayDelays,
 }
 
 /// One partition's schedulers, indexed by [`Direction`].
@@ -86,17 +96,31 @@ impl Transfers {
         Self { schedulers, own_addresses: self.own_addresses.clone() }
     }
 
-    /// Takes the `times` at which a round trip started, passed the peer (on its clock) and ended, and the session's `minimum`.
+    /// Only sessions with transfers count, since others may use another interface.
     #[inline]
-    pub fn add_round_trip(&mut self, key: SessionKey, peer: IpAddr, times: [Time; 3], minimum: Duration) {
-        for scheduler in &mut self.schedulers {
-            if scheduler.is_probed(times[2], key) {
-                scheduler.add_round_trip(&RoundTrip {
-                    key,
-                    is_local: self.own_addresses.contains(&peer),
-                    times,
-                    minimum,
-                });
+    pub fn add_round_trip(
+        &mut self,
+        key: SessionKey,
+        peer: IpAddr,
+        path: &mut PathDelays,
+        times: [Time; 3],
+        traffic: Traffic,
+    ) {
+        let (now, sample, schedulers) = (times[2], times[2] - times[0], &mut self.schedulers);
+        let find_queue_delay =
+            || schedulers[0].find_queue_delay(now, sample).max(schedulers[1].find_queue_delay(now, sample));
+        let mut delay = path.round_trip.add_sample(now, sample, find_queue_delay);
+        let queue_delays = schedulers.iter().filter_map(|scheduler| scheduler.get_queue_delay(now));
+        if let Some(queue_delay) = queue_delays.reduce(|sum, delay| sum + delay) {
+            delay = path.round_trip.correct_guess(delay, queue_delay);
+        }
+        let delays = path.one_way.split_delay(times, delay);
+        let has_transfers =
+            traffic != Traffic::Messages || schedulers.iter().any(|scheduler| scheduler.is_probed(now, key));
+        let is_evidence = has_transfers && !self.own_addresses.contains(&peer);
+        for (scheduler, delay) in schedulers.iter_mut().zip(delays) {
+            if !scheduler.update_exemption(now, key, sample) && is_evidence {
+                scheduler.add_delay(now, delay, sample, traffic == Traffic::Connection);
             }
         }
     }
@@ -111,24 +135,20 @@ impl Transfers {
         self.schedulers.iter_mut().for_each(|scheduler| scheduler.is_cpu_busy = is_busy);
     }
 
-    /// Takes whether the threads had no time left in the latest period.
+    /// Adjusts the number of concurrent transfers after a period in which the threads were busy or had time left.
     pub fn record_cpu_usage(&mut self, is_saturated: bool) {
-        self.schedulers.iter_mut().for_each(|scheduler| scheduler.is_cpu_saturated = is_saturated);
+        self.schedulers.iter_mut().for_each(|scheduler| scheduler.record_cpu_usage(is_saturated));
     }
 
-    /// Makes the partition look for a grant that another has assigned to it.
-    pub fn wake(&mut self) {
-        self.schedulers.iter_mut().for_each(|scheduler| scheduler.is_turn_due = true);
+    /// Returns a queued session that has received an allowance, or that must send a ping.
+    #[inline]
+    pub fn poll_grant(&mut self, now: Time) -> Option<SessionKey> {
+        self.schedulers.iter_mut().find_map(|scheduler| scheduler.poll_grant(now))
     }
 
     #[inline]
-    pub fn poll_action(&mut self, now: Time) -> Option<Action> {
-        self.schedulers.iter_mut().find_map(|scheduler| scheduler.poll_action(now))
-    }
-
-    #[inline]
-    pub fn has_action(&self, now: Time) -> bool {
-        self.schedulers.iter().any(|scheduler| scheduler.has_action(now))
+    pub fn is_grant_due(&self, now: Time) -> bool {
+        self.schedulers.iter().any(|scheduler| scheduler.is_grant_due(now))
     }
 
     pub fn is_queued(&self, key: SessionKey) -> bool {

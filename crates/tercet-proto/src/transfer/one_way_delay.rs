@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use crate::Time;
 
-const UNIT_MICROS: u64 = 16;
+pub(super) const UNIT_MICROS: u64 = 16;
 /// The minimums rise by one unit in this many, which covers the drift of the clocks.
 const UNITS_PER_DRIFT_STEP: u64 = 4096;
 
 /// All values wrap.
 #[derive(Default)]
-pub(super) struct OneWayDelays {
+pub(crate) struct OneWayDelays {
     /// In units, by `Direction`. Each includes the unknown offset between the clocks.
     minimums: [u16; 2],
     /// Zero before the first sample.
@@ -20,7 +20,7 @@ pub(super) struct OneWayDelays {
 impl OneWayDelays {
     /// Takes the times at which a round trip started, passed the peer (on its clock) and ended. Returns the most that each
     /// `Direction` can have added to `delay`, which is the queueing delay of that round trip.
-    pub fn split_delay(&mut self, times: [Time; 3], delay: Duration) -> [Duration; 2] {
+    pub(super) fn split_delay(&mut self, times: [Time; 3], delay: Duration) -> [Duration; 2] {
         let count_units = |duration: Duration| duration.as_micros() as u64 / UNIT_MICROS;
         let (times, is_first) = (times.map(|time| count_units(time - Time::ZERO)), self.drift_step == 0);
         let drift_step = (times[2] / UNITS_PER_DRIFT_STEP + 1) as u16;

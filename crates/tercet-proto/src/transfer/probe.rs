@@ -1,76 +1,44 @@
-//! Pings that measure the queue of the node's link.
+//! Pings that measure the queue of the node's link while transfers use connections (`journal/decisions/streams/slower-links.md`).
 //!
-//! A transfer's own round trip includes the wait behind its bytes, which a slow peer makes long. The pings therefore go to a few
-//! sessions with no bytes in flight. Those stay the same for as long as they answer, so their lowest round trips are accurate.
+//! A round trip on a connection includes the wait behind that connection's own bytes, which a slow peer makes long. A session
+//! that waits for a grant has no such bytes.
 
-use std::time::Duration;
-
-use super::Direction;
-use super::one_way_delay::OneWayDelays;
 use crate::Time;
 use crate::io::SessionKey;
+use crate::timers::{PROBE_INTERVAL, TIMER_GRANULARITY};
 
-/// The pings go in turn to this many sessions, so that one busy peer does not decide the window.
-const TARGET_COUNT: usize = 4;
-const MAX_UNANSWERED_PINGS: u8 = 2;
+/// In bytes per second. On a slower link the pings would take a noticeable share, and a connection's delay is the better sign of
+/// its full send buffer.
+pub(super) const MIN_PROBED_RATE: f64 = 50e6;
+/// The pings go in turn to this many sessions, so that one busy peer does not decide the rate.
+const SESSION_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Probe {
-    targets: [Option<Target>; TARGET_COUNT],
-    index: usize,
-    /// The session that must send a ping.
+    requested_at: Time,
+    request_count: usize,
+    /// The session that must send a ping, and the same until the partition has scheduled it.
     pub sender: Option<SessionKey>,
-}
-
-#[derive(Default)]
-struct Target {
-    key: SessionKey,
-    is_local: bool,
-    unanswered_count: u8,
-    one_way: OneWayDelays,
+    pub unscheduled_sender: Option<SessionKey>,
 }
 
 impl Probe {
-    /// Chooses the next `sender`. `candidates` starts with the sessions that will stay idle longest.
-    pub fn request_ping(&mut self, candidates: impl Iterator<Item = SessionKey>, is_idle: impl Fn(SessionKey) -> bool) {
-        self.index = (self.index + 1) % TARGET_COUNT;
-        self.targets[self.index].take_if(|target| target.unanswered_count >= MAX_UNANSWERED_PINGS);
-        let current = self.targets[self.index].as_ref();
-        if current.is_none_or(|target| target.is_local || !is_idle(target.key)) {
-            let candidates = candidates.take(2 * TARGET_COUNT).filter(|&key| !self.has_target(key));
-            if let Some(key) =
-                candidates.min_by_key(|&key| !is_idle(key)).filter(|&key| current.is_none() || is_idle(key))
-            {
-                self.targets[self.index] = Some(Target { key, ..Target::default() });
-            }
-        }
-        if let Some(target) = &mut self.targets[self.index] {
-            target.unanswered_count += 1;
-            self.sender = Some(target.key);
-        } else {
-            self.sender = self.targets.iter().flatten().next().map(|target| target.key);
+    /// Whether the answer to a ping may still arrive.
+    pub fn is_active(&self, now: Time) -> bool {
+        self.requested_at > Time::ZERO && now - self.requested_at < PROBE_INTERVAL
+    }
+
+    /// Chooses a sender if a ping is due. `waiters` starts with the sessions that will wait longest.
+    pub fn request_ping(
+        &mut self,
+        now: Time,
+        waiters: impl Iterator<Item = SessionKey> + Clone,
+        is_idle: impl Fn(&SessionKey) -> bool,
+    ) {
+        if now - self.requested_at >= TIMER_GRANULARITY {
+            (self.requested_at, self.request_count) = (now, (self.request_count + 1) % SESSION_COUNT);
+            self.sender = waiters.take(SESSION_COUNT).filter(&is_idle).cycle().nth(self.request_count);
+            self.unscheduled_sender = self.sender;
         }
     }
-
-    #[inline]
-    pub fn has_target(&self, key: SessionKey) -> bool {
-        self.targets.iter().flatten().any(|target| target.key == key)
-    }
-
-    /// Returns the queueing delay of `round_trip` in `direction`.
-    pub fn measure_delay(&mut self, round_trip: &RoundTrip, direction: Direction) -> Option<Duration> {
-        let RoundTrip { key, is_local, times, minimum } = *round_trip;
-        let target = self.targets.iter_mut().flatten().find(|target| target.key == key)?;
-        (target.is_local, target.unanswered_count) = (is_local, 0);
-        Some(target.one_way.split_delay(times, (times[2] - times[0]).saturating_sub(minimum))[direction as usize])
-    }
-}
-
-pub(super) struct RoundTrip {
-    pub key: SessionKey,
-    pub is_local: bool,
-    /// When it started, passed the peer (on its clock) and ended.
-    pub times: [Time; 3],
-    /// The session's lowest so far.
-    pub minimum: Duration,
 }

@@ -1,91 +1,104 @@
-//! The rate at which a node admits transfers in one direction (`journal/decisions/streams/transfer-rounds.md`).
+//! The rate at which a node admits transfers in one direction: the link's [`Capacity`] times a gain.
 //!
-//! Once in each round, a proportional-integral controller steers the link's queue toward a target. The node's own queue shrinks
-//! without a loss of throughput. Delay and loss that remain after such a loss are therefore foreign, and are tolerated for a while.
+//! The gain steers the queueing delay toward a target above the [`ForeignDelay`]. The [`Fallback`] bounds the result.
 
 use std::time::Duration;
 
+use super::capacity::{Capacity, INITIAL_RATE, MIN_RATE, update_average};
+use super::fallback::{Fallback, Totals};
+use super::foreign_delay::ForeignDelay;
 use crate::Time;
-use crate::config::{KIB, MIB};
 
-/// In bytes per second.
-pub(super) const INITIAL_RATE: f64 = 12.5e6;
-const MIN_RATE: f64 = 250e3;
+/// A round lasts a round trip, and at least a few ticks of the runtime's timer.
+const MIN_ROUND_DURATION: Duration = Duration::from_millis(4);
+const UPDATES_PER_ROUND: u32 = 4;
+/// The gain would reach the target delay in this many rounds.
+const CORRECTION_ROUNDS: f64 = 2.5;
+/// A longer delay of the node's own lengthens the rounds. Only a part of it counts in the correction, which would otherwise
+/// need longer to drain a longer queue.
+const LONG_DELAY_SECONDS: f64 = 0.004;
+const LONG_DELAY_DISCOUNT: f64 = 0.6;
+const MIN_GAIN: f64 = 0.25;
+/// The target adds this share of the foreign delay. With the depth of a drain, it leaves other flows about half of the link.
+const FOREIGN_SHARE: f64 = 0.5;
+/// Below this share of the target, the queue is empty.
+const EMPTY_SHARE: f64 = 0.4;
+const MAX_QUEUED_VELOCITY: f64 = 0.15;
+/// This loss rate halves the target, the velocity and `MAX_ACK_EXCESS`.
+const REFERENCE_LOSS_RATE: f64 = 0.01;
+/// As in NADA, the penalty for loss is quadratic, so that a low random loss costs little.
+const LOSS_PENALTY: f64 = 35.0;
+const MAX_LOSS_PENALTY: f64 = 0.3;
+/// Acknowledgements that exceed the admitted rate by more than this share were compressed by a stall.
+const MAX_ACK_EXCESS: f64 = 0.6;
+/// A queue may be foreign if it outlasts this many withheld rounds, and this decline of the capacity.
+const DRAIN_WITHHELD_ROUNDS: f64 = 0.8;
+const DRAIN_DECLINE: f64 = 0.05;
+/// If the link delivers less of the estimate, a drain would not empty the node's own queue.
+const MIN_DELIVERED_SHARE: f64 = 0.8;
+const MIN_QUEUE_DEPTH: Duration = Duration::from_millis(1);
+/// Transfers use no more of a deeper queue than this.
+pub(super) const MAX_QUEUE_DEPTH: Duration = Duration::from_millis(8);
+/// The relative changes of `queue_depth` and `peak_round_trip` in each round.
+const DEPTH_GROWTH: f64 = 0.008;
+const ROUND_TRIP_DECAY: f64 = 0.1;
+/// After this time without a sample, transfers may use other paths.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
 /// The share of an Ethernet link that carries a connection's bytes, at an MTU of 1,500.
 const PAYLOAD_SHARE: f64 = 0.94;
-pub(super) const EFFICIENT_GRANT_BYTES: usize = 32 * KIB;
-const MAX_GROWTH: f64 = 0.5;
-const FLIGHT_FACTOR: f64 = 1.25;
-const PEAK_DELAY_WEIGHT: f64 = 1.0;
-const FLIGHT_SLACK_SECONDS: f64 = 0.012;
-const MIN_FLIGHT_BYTES: f64 = 65536.0;
-const BUSY_SLACK_SECONDS: f64 = 0.002;
-const MIN_BUSY_BYTES: f64 = 2e6;
-const BURST_SECONDS: f64 = 0.002;
-const BURST_DELAY_WEIGHT: f64 = 1.0;
-const PING_COUNT: f64 = 4.0;
-const FOREIGN_GRANT_SHARE: f64 = 0.25;
-const SKIPPED_PING_SHARE: f64 = 0.5;
-const ROUND_FLIGHTS: f64 = 2.0;
-const MIN_ROUND_SECONDS: f64 = 0.008;
-const TARGET_GRANT_BYTES: f64 = 32768.0;
-const GRANT_SECONDS: f64 = 0.001;
-const MAX_GRANT_SECONDS: f64 = 0.003;
-const LOSS_GRANT_FACTOR: f64 = 200.0;
-const MAX_GRANT_DIVISOR: f64 = 4.0;
-const TARGET_GRANT_SHARE: f64 = 0.9;
-const MIN_TARGET_SECONDS: f64 = 0.0005;
-const TARGET_ROUND_TRIP_SHARE: f64 = 0.25;
-const MAX_TARGET_ROUND_TRIP_SECONDS: f64 = 0.005;
-const FOREIGN_GAIN: f64 = 1.5;
-const SLOW_LOSS_WEIGHT: f64 = 0.03;
-const EMPTY_SHARE: f64 = 0.5;
-const PEAK_DELAY_DECAY: f64 = 0.9;
-const MIN_USAGE: f64 = 0.5;
-const RISE_WEIGHT: f64 = 0.25;
-const FALL_WEIGHT: f64 = 0.25;
-const MAX_THROUGHPUT_RATIO: f64 = 1.5;
-const RATIO_PER_GROWTH: f64 = 2.0;
-const BUSY_THROUGHPUT_RATIO: f64 = 1.25;
-const MIN_BUSY_RATE: f64 = 100e6;
-const BUSY_DECAY: f64 = 0.9;
-const UNUSED_DECAY: f64 = 0.75;
-const PEAK_DECAY: f64 = 0.98;
-const FOREIGN_SHARE: f64 = 0.7;
-const MAX_FOREIGN_RATIO: f64 = 1.2;
-const FOREIGN_GROWTH: f64 = 0.1;
-const INTEGRAL_GAIN: f64 = 0.1;
-const OVERSHOOT_ERROR: f64 = 0.1;
-const MAX_LOSS_PENALTY: f64 = 0.1;
-const MIN_FALL_FACTOR: f64 = 0.5;
-const RECOVERY_WEIGHT: f64 = 0.5;
-const MIN_DELIVERED_SHARE: f64 = 0.75;
-const GROWTH_FACTOR: f64 = 1.5;
-const MIN_GROWTH: f64 = 0.004;
-const CONGESTED_GROWTH_DECAY: f64 = 0.25;
-const GROWTH_DECAY: f64 = 0.75;
-const PROPORTIONAL_GAIN: f64 = 0.5;
 
 /// What sessions have observed during a period.
-#[derive(Clone, Copy, Default, derive_more::AddAssign)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Observations {
+    /// The lowest queueing delay, which ignores a delay that only some peers have.
+    pub min_delay: Option<Duration>,
+    /// The minimum and the sum of the samples' round trips without their queueing delays, and their number.
+    pub min_base: Option<Duration>,
+    pub base_sum: Duration,
+    pub sample_count: u32,
+    pub max_delay: Duration,
+    pub has_datagram_sample: bool,
     /// Refunds can make it negative.
     pub admitted_bytes: isize,
     pub delivered_bytes: usize,
-    pub lost_bytes: usize,
-    /// How often a transfer has waited for the limit on bytes in flight.
-    pub blocked_count: usize,
-    /// How often one has waited for its own path.
-    pub slow_path_count: usize,
+    /// The delivered bytes that have waited in their own paths.
+    pub late_bytes: usize,
+    pub lost_bytes: u64,
+    /// A session holds far more admitted bytes than its limit.
+    pub has_backlog: bool,
 }
 
-/// The answer to a ping. The lowest of a round counts, which ignores a delay that only some peers have.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Sample {
-    /// The peer is on the node's own machine, so it would hide the link's queue.
-    pub is_local: bool,
-    pub queue_delay: Duration,
-    pub round_trip: Duration,
+impl Observations {
+    pub fn from_sample(delay: Duration, round_trip: Duration) -> Self {
+        let base_sum = round_trip.saturating_sub(delay);
+        Self {
+            min_delay: Some(delay),
+            min_base: Some(base_sum),
+            base_sum,
+            sample_count: 1,
+            max_delay: delay,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the lowest delay, and the mean round trip with that delay.
+    fn find_delays(&self) -> Option<(Duration, Duration)> {
+        self.min_delay.map(|delay| (delay, self.base_sum / self.sample_count + delay))
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.min_delay = self.min_delay.into_iter().chain(other.min_delay).min();
+        self.min_base = self.min_base.into_iter().chain(other.min_base).min();
+        self.base_sum += other.base_sum;
+        self.sample_count += other.sample_count;
+        self.late_bytes += other.late_bytes;
+        self.max_delay = self.max_delay.max(other.max_delay);
+        self.has_datagram_sample |= other.has_datagram_sample;
+        self.admitted_bytes += other.admitted_bytes;
+        self.delivered_bytes += other.delivered_bytes;
+        self.lost_bytes += other.lost_bytes;
+        self.has_backlog |= other.has_backlog;
+    }
 }
 
 #[derive(smart_default::SmartDefault)]
@@ -94,182 +107,166 @@ pub(super) struct RateController {
     pub rate: f64,
     #[default(f64::MAX)]
     max_rate: f64,
-    /// The integral term: the rate at which the queue stays as it is.
-    #[default(INITIAL_RATE)]
-    capacity: f64,
-    /// The relative growth of `capacity` in the next round with an empty queue.
-    #[default(MAX_GROWTH)]
-    growth: f64,
+    capacity: Capacity,
+    /// Averages of the delivered bytes per second, of the admitted share of the rate, and of the lost share.
     throughput: f64,
-    /// What the link has delivered while it had a queue.
-    full_throughput: f64,
-    peak_delay: f64,
+    usage: f64,
     loss_rate: f64,
-    slow_loss: f64,
-    peak_capacity: f64,
-    peak_throughput: f64,
-    foreign_seconds: f64,
-    tolerated_loss: f64,
-    /// The sample of the latest round.
-    sample: Sample,
-    /// The base round trip of the latest grant's session.
-    pub flow_round_trip: Duration,
-    pub is_cpu_saturated: bool,
-
-    round_start: Time,
-    round_sample: Option<Sample>,
-    observations: Observations,
+    /// The sum of the gain's reductions, in rounds, since the delay was last below its target.
+    withheld_rounds: f64,
+    foreign_delay: ForeignDelay,
+    pub fallback: Fallback,
+    updated_at: Time,
+    sampled_at: Option<Time>,
+    pub observations: Observations,
+    /// The delay and the round trip of the latest period that had a sample.
+    delays: (Duration, Duration),
+    /// The highest of the recent periods' round trips.
+    pub peak_round_trip: Duration,
+    /// The delay at which the link's queue overflows.
+    #[default(MAX_QUEUE_DEPTH)]
+    pub queue_depth: Duration,
 }
 
 impl RateController {
     /// `link_mbit_per_s` is 0 if the rate is unknown.
     pub fn new(link_mbit_per_s: u32) -> Self {
-        let rate = PAYLOAD_SHARE * f64::from(link_mbit_per_s) * 1e6 / 8.0;
-        if rate > 0.0 { Self { rate, max_rate: rate, capacity: rate, ..Self::default() } } else { Self::default() }
+        let mut controller = Self::default();
+        if link_mbit_per_s > 0 {
+            controller.max_rate = PAYLOAD_SHARE * f64::from(link_mbit_per_s) * 1e6 / 8.0;
+            controller.raise_rate(controller.max_rate);
+        }
+        controller
     }
 
-    /// Returns the time that a byte stays in flight, with the delay that the node tolerates.
-    pub fn compute_flight_time(&self) -> Duration {
-        let Sample { queue_delay, round_trip, .. } = self.sample;
-        let delay = queue_delay.max(Duration::from_secs_f64(self.compute_target()));
-        round_trip.saturating_sub(queue_delay).max(self.flow_round_trip) + delay
+    /// Only the fallback can make up for a pause, so only it counts that time.
+    pub fn skip_pause(&mut self, duration: Duration) {
+        self.fallback.add_pause(duration);
+        self.updated_at = self.updated_at + duration;
     }
 
-    /// The rate alone would let bytes accumulate behind a busy CPU, and leave as one burst.
-    pub fn compute_max_in_flight(&self) -> usize {
-        let seconds = FLIGHT_FACTOR * (self.compute_flight_time().as_secs_f64() + PEAK_DELAY_WEIGHT * self.peak_delay);
-        let max_bytes = (self.rate * (seconds + FLIGHT_SLACK_SECONDS)).max(MIN_FLIGHT_BYTES);
-        let busy_bytes = (self.throughput * (seconds + BUSY_SLACK_SECONDS)).max(MIN_BUSY_BYTES);
-        (if self.is_cpu_saturated { max_bytes.min(busy_bytes) } else { max_bytes }) as usize
+    /// A node that must find its link's rate makes the queue swing, and one low sample would then refute correct guesses of
+    /// base delays (`journal/decisions/streams/link-rate.md`).
+    pub fn get_reliable_delay(&self) -> Option<Duration> {
+        (self.max_rate < f64::MAX).then_some(self.delays.0)
     }
 
-    /// Returns how much of the link's unused time may still be granted. It covers the lateness of timers, and pauses.
-    pub fn compute_max_burst(&self, has_waiters: bool) -> Duration {
-        Duration::from_secs_f64(BURST_SECONDS + if has_waiters { self.peak_delay * BURST_DELAY_WEIGHT } else { 0.0 })
+    pub fn find_base_round_trip(&self) -> Duration {
+        self.delays.1.saturating_sub(self.delays.0)
     }
 
-    pub fn compute_ping_interval(&self) -> Duration {
-        self.compute_round_duration() / PING_COUNT as u32
+    pub fn find_round_duration(&self) -> Duration {
+        self.delays.1.max(MIN_ROUND_DURATION)
     }
 
-    pub fn compute_grant_bytes(&self) -> usize {
-        ((self.capacity * (self.compute_grant_seconds() + self.foreign_seconds * FOREIGN_GRANT_SHARE)) as usize)
-            .clamp(4 * KIB, MIB)
+    /// Discards what was learned about a bottleneck that a transfer of `rate` has not shared.
+    pub fn raise_rate(&mut self, rate: f64) {
+        let Self { updated_at, sampled_at, max_rate, .. } = *self;
+        let rate = rate.min(max_rate);
+        let capacity = Capacity::new(rate);
+        *self = Self { rate, max_rate, capacity, throughput: rate, updated_at, sampled_at, ..Self::default() };
     }
 
-    pub fn add_observations(&mut self, now: Time, observations: Observations) {
-        self.observations += observations;
-        if now - self.round_start >= self.compute_round_duration()
-            && let Some(sample) = self.round_sample
+    /// Adjusts the rate if a period has ended.
+    pub fn update_rate(&mut self, now: Time) {
+        let (delay, round_trip) = self.observations.find_delays().unwrap_or(self.delays);
+        let (duration, round_duration) = (now - self.updated_at, round_trip.max(MIN_ROUND_DURATION));
+        if duration < round_duration / UPDATES_PER_ROUND {
+            return;
+        }
+        let observations = self.observations;
+        if observations.min_delay.is_some()
+            && self.sampled_at.replace(now).is_none_or(|time| now - time > RESTART_TIMEOUT)
         {
-            self.sample = sample;
-            let gain = self.finish_round((now - self.round_start).as_secs_f64());
-            self.capacity = self.capacity.min(self.max_rate).max(MIN_RATE);
-            self.rate = (gain * self.capacity).min(self.max_rate);
-            self.start_round(now);
+            self.capacity.restart(self.find_base_round_trip(), round_trip - delay);
         }
+        (self.updated_at, self.delays) = (now, (delay, round_trip));
+        let (rounds, round_seconds) =
+            (duration.div_duration_f64(round_duration).min(1.0), round_duration.as_secs_f64());
+        // Admitted bytes accumulate behind a long queue. TCP hides their losses, and its full buffers stop the admission.
+        let is_overloaded = self.observations.has_backlog && delay > 2 * MAX_QUEUE_DEPTH;
+        self.update_averages(duration.as_secs_f64(), rounds, is_overloaded);
+        if is_overloaded {
+            // TCP's buffers refill the queue during a drain, which then measures the node's own delay.
+            self.foreign_delay = ForeignDelay::default();
+        }
+        self.foreign_delay.add_sample(delay.as_secs_f64(), rounds, round_seconds);
+        // Other periods show what the program or the CPU allowed, or that the peers have stopped.
+        let is_answered = self.sampled_at.is_some_and(|time| now - time < 2 * round_duration);
+        let used_rounds = if self.usage > 0.5 && is_answered { rounds } else { 0.0 };
+        let loss_factor = REFERENCE_LOSS_RATE / (REFERENCE_LOSS_RATE + self.loss_rate);
+
+        let base_target = (self.queue_depth / 9 + (round_trip - delay) / 10).as_secs_f64();
+        let target = loss_factor * (base_target + FOREIGN_SHARE * self.foreign_delay.seconds);
+        let own_delay = delay.as_secs_f64() - self.foreign_delay.seconds;
+        let loss_penalty = (LOSS_PENALTY * self.loss_rate.powi(2)).min(MAX_LOSS_PENALTY);
+        let long_delay = (own_delay - LONG_DELAY_SECONDS).max(0.0);
+        let correction_seconds = CORRECTION_ROUNDS * (round_seconds - LONG_DELAY_DISCOUNT * long_delay);
+        let correction = (target - own_delay) / correction_seconds - loss_penalty;
+        let is_queue_standing = correction < 0.0 && !self.foreign_delay.is_draining();
+        self.withheld_rounds = if is_queue_standing { self.withheld_rounds - correction * used_rounds } else { 0.0 };
+
+        let full_throughput = self.throughput / self.usage.clamp(0.5, 1.0);
+        let mut velocity = loss_factor * self.capacity.compute_velocity();
+        if own_delay < EMPTY_SHARE * target && correction > 0.0 {
+            self.capacity.record_empty_queue(used_rounds);
+        } else {
+            velocity = velocity.min(loss_factor * MAX_QUEUED_VELOCITY);
+            self.capacity.record_queue(full_throughput, used_rounds, self.withheld_rounds);
+        }
+        // Behind a standing queue, a throughput above the estimate is a burst of acknowledgements.
+        if own_delay <= target + LONG_DELAY_SECONDS / 2.0 {
+            let max_throughput = (1.0 + loss_factor * MAX_ACK_EXCESS) * self.usage * self.rate;
+            self.capacity.raise_estimate(self.throughput.min(max_throughput), rounds, velocity);
+        }
+
+        // The node's own queue shrinks without a decline of the throughput.
+        let is_unresponsive =
+            self.withheld_rounds > DRAIN_WITHHELD_ROUNDS && self.capacity.compute_growth() < -DRAIN_DECLINE;
+        let can_drain = !is_overloaded && full_throughput > MIN_DELIVERED_SHARE * self.capacity.estimate;
+        if can_drain && (is_unresponsive || self.foreign_delay.is_expired()) {
+            self.foreign_delay.start_drain();
+        }
+        let gain = self.foreign_delay.limit_gain((1.0 + correction + velocity).max(MIN_GAIN));
+        // A rate that is hardly used limits nothing. Without any queue, late bytes wait for their sources.
+        let has_signs = own_delay > 3.0 * target + LONG_DELAY_SECONDS;
+        let period = Totals {
+            seconds: duration.as_secs_f64(),
+            congested_seconds: if has_signs && self.usage > 0.25 { duration.as_secs_f64() } else { 0.0 },
+            admitted_bytes: observations.admitted_bytes as f64,
+            delivered_bytes: observations.delivered_bytes as f64,
+            lost_bytes: if self.usage > 0.25 { observations.lost_bytes as f64 } else { 0.0 },
+            late_bytes: if observations.max_delay >= MIN_QUEUE_DEPTH { observations.late_bytes as f64 } else { 0.0 },
+        };
+        self.fallback.add_period(period, round_trip, self.peak_round_trip);
+        self.set_gain(gain);
     }
 
-    /// Ignores a ping that left before the latest change of the rate had taken effect.
-    pub fn add_sample(&mut self, now: Time, sample: Sample) {
-        if now.saturating_sub(sample.round_trip)
-            >= self.round_start + self.compute_ping_interval().mul_f64(SKIPPED_PING_SHARE)
-        {
-            self.round_sample = self.round_sample.into_iter().chain([sample]).min();
+    /// Keeps the rate within the fallback's bounds, and within the configured rate.
+    fn set_gain(&mut self, gain: f64) {
+        let max_rate = self.fallback.find_max_rate().unwrap_or(f64::MAX).max(MIN_RATE);
+        // TCP hides the losses of late bytes, so nothing else lowers the estimate.
+        if self.fallback.is_late {
+            self.capacity.estimate = self.capacity.estimate.min(max_rate);
         }
+        self.rate =
+            (gain * self.capacity.estimate).max(self.fallback.min_rate).clamp(MIN_RATE, max_rate).min(self.max_rate);
     }
 
-    /// Discards the observations of the current round.
-    pub fn start_round(&mut self, now: Time) {
-        (self.round_start, self.round_sample, self.observations) = (now, None, Observations::default());
-    }
-
-    fn compute_round_duration(&self) -> Duration {
-        self.compute_flight_time().mul_f64(ROUND_FLIGHTS).max(Duration::from_secs_f64(MIN_ROUND_SECONDS))
-    }
-
-    fn compute_grant_seconds(&self) -> f64 {
-        (TARGET_GRANT_BYTES / self.capacity).clamp(GRANT_SECONDS, MAX_GRANT_SECONDS)
-            / (1.0 + LOSS_GRANT_FACTOR * self.slow_loss).min(MAX_GRANT_DIVISOR)
-    }
-
-    /// Returns the delay that should remain in the link's queue just before a grant.
-    fn compute_target(&self) -> f64 {
-        (TARGET_GRANT_SHARE * self.compute_grant_seconds())
-            .max(MIN_TARGET_SECONDS)
-            .max(TARGET_ROUND_TRIP_SHARE * self.flow_round_trip.as_secs_f64().min(MAX_TARGET_ROUND_TRIP_SECONDS))
-            + FOREIGN_GAIN * self.foreign_seconds
-    }
-
-    /// Adjusts `capacity` after a round of `seconds`, and returns the factor that yields the rate.
-    fn finish_round(&mut self, seconds: f64) -> f64 {
-        let Observations { admitted_bytes, delivered_bytes, lost_bytes, blocked_count, slow_path_count } =
-            self.observations;
-        let (delay, throughput) = (self.sample.queue_delay.as_secs_f64(), delivered_bytes as f64 / seconds);
-        let error = ((self.compute_target() - delay) / self.compute_round_duration().as_secs_f64()).max(-1.0);
-        let usage = admitted_bytes as f64 / seconds / self.rate;
-        self.throughput += (throughput - self.throughput) / 2.0;
-        let lost_share = lost_bytes as f64 / (lost_bytes + delivered_bytes).max(1) as f64;
-        self.loss_rate += (lost_share - self.loss_rate) / 4.0;
-        self.slow_loss += (lost_share - self.slow_loss) * SLOW_LOSS_WEIGHT;
-        let is_lossy = lost_share.min(self.loss_rate) > self.tolerated_loss;
-        let is_congested = error < 0.0 || is_lossy;
-        let is_empty = !is_congested && delay < (self.compute_target() + self.foreign_seconds) * EMPTY_SHARE;
-        self.peak_delay = delay.max(PEAK_DELAY_DECAY * self.peak_delay);
-        let is_used = usage >= MIN_USAGE || blocked_count > 0 || (slow_path_count > 0 && is_congested);
-        if self.throughput > self.full_throughput {
-            self.full_throughput += (self.throughput - self.full_throughput) * RISE_WEIGHT;
-        } else if is_used && !is_empty {
-            self.full_throughput += (self.throughput - self.full_throughput) * FALL_WEIGHT;
-        }
-        let max_capacity =
-            self.full_throughput.max(self.throughput) * (MAX_THROUGHPUT_RATIO + RATIO_PER_GROWTH * self.growth);
-        if self.is_cpu_saturated
-            && blocked_count > 0
-            && self.capacity > BUSY_THROUGHPUT_RATIO * self.throughput.max(MIN_BUSY_RATE)
-        {
-            (self.capacity, self.growth) = (BUSY_DECAY * self.capacity, 0.0);
-            return 1.0;
-        }
-        // Such a round shows what the program has offered.
-        if !is_used {
-            if is_congested && self.capacity > (2.0 * self.throughput).max(INITIAL_RATE) {
-                (self.capacity, self.growth) = (self.capacity * UNUSED_DECAY, MAX_GROWTH);
-            }
-            return 1.0;
-        }
-        let decay = PEAK_DECAY;
-        self.peak_capacity = self.capacity.max(decay * self.peak_capacity);
-        self.peak_throughput = self.throughput.max(decay * self.peak_throughput);
-        (self.foreign_seconds, self.tolerated_loss) = (decay * self.foreign_seconds, decay * self.tolerated_loss);
-
-        let share = FOREIGN_SHARE;
-        let is_reduced = self.capacity < share * self.peak_capacity
-            && self.capacity < MAX_FOREIGN_RATIO * self.peak_throughput
-            && self.throughput.max(throughput) < share * self.peak_throughput;
-        if is_congested && (is_reduced || self.capacity <= MIN_RATE) {
-            self.foreign_seconds = self.foreign_seconds.max(delay);
-            self.tolerated_loss = self.tolerated_loss.max(2.0 * self.loss_rate);
-            self.capacity = (self.capacity / share).min(max_capacity.max(self.capacity));
-            (self.peak_capacity, self.peak_throughput, self.growth) = (self.capacity, self.throughput, FOREIGN_GROWTH);
-            return 1.0;
-        }
-        let full_throughput = self.full_throughput.max(self.throughput);
-        let mut capacity = self.capacity * (1.0 + INTEGRAL_GAIN * error);
-        // The growth has overshot, or the link has become slower.
-        if error < -OVERSHOOT_ERROR || is_lossy {
-            let share = if is_lossy { 1.0 - lost_share.min(MAX_LOSS_PENALTY) } else { 1.0 };
-            capacity = capacity.min((share * full_throughput).max(MIN_FALL_FACTOR * capacity));
-        }
-        if is_empty {
-            capacity += self.growth * capacity + (self.full_throughput - capacity).max(0.0) * RECOVERY_WEIGHT;
-        }
-        self.growth =
-            match is_empty && self.throughput.max(throughput) > MIN_DELIVERED_SHARE * usage.min(1.0) * self.rate {
-                true => (GROWTH_FACTOR * self.growth + MIN_GROWTH).min(MAX_GROWTH),
-                false => self.growth * if is_congested { CONGESTED_GROWTH_DECAY } else { GROWTH_DECAY },
-            };
-        self.capacity = capacity.min(max_capacity.max(self.capacity));
-        1.0 + PROPORTIONAL_GAIN * error
+    /// Consumes the observations of a period of `seconds`, which are `rounds` rounds.
+    fn update_averages(&mut self, seconds: f64, rounds: f64, is_overloaded: bool) {
+        let Observations { admitted_bytes, delivered_bytes, max_delay, lost_bytes, .. } =
+            std::mem::take(&mut self.observations);
+        let (round_trip, usage) = (self.delays.1, admitted_bytes as f64 / (self.rate * seconds));
+        // Lost bytes fill the limit on bytes in flight, which then admits much less than the rate.
+        let is_blocked = is_overloaded || (lost_bytes > 0 && usage > 0.125);
+        update_average(&mut self.usage, if is_blocked { 1.0 } else { usage }, rounds);
+        update_average(&mut self.throughput, delivered_bytes as f64 / seconds, rounds);
+        let lost_share = (lost_bytes as f64 / (self.capacity.estimate * seconds)).min(1.0);
+        update_average(&mut self.loss_rate, lost_share, rounds / 8.0);
+        self.peak_round_trip = round_trip.max(self.peak_round_trip.mul_f64(1.0 - ROUND_TRIP_DECAY * rounds));
+        let grown_depth = self.queue_depth.mul_f64(1.0 + DEPTH_GROWTH * rounds);
+        let queue_depth = if lost_bytes > 0 { max_delay.max(self.queue_depth / 2) } else { grown_depth };
+        self.queue_depth = queue_depth.clamp(MIN_QUEUE_DEPTH, MAX_QUEUE_DEPTH);
     }
 }

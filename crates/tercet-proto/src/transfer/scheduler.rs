@@ -1,54 +1,68 @@
-//! Divides one direction of the node's link among one partition's sessions.
+//! The order in which one partition's sessions use one direction of the node's link.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::age_share::AgeShare;
+use super::concurrency::ConcurrencyLimit;
 use super::contention::{MESSAGE_PERIOD, TRANSFER_PERIOD};
-use super::flow::Flow;
+use super::exemption::{EXEMPTION_INTERVAL, Exemption};
+use super::flow::{Flow, MAX_SATURATION, Priority};
 use super::lengths::RecentLengths;
-use super::node::{LinkState, LinkStatus, NodeLink, Turn};
-use super::probe::{Probe, RoundTrip};
-use super::queue::FlowQueue;
-use super::rate::{EFFICIENT_GRANT_BYTES, Observations, Sample};
-use super::{Action, Direction, MAX_UNSCHEDULED_BYTES, MIN_BULK_BYTES, Usage};
+use super::pacer::{FALLBACK_GRANT_BYTES, Pacer, PacerStatus, Reservation};
+use super::probe::{MIN_PROBED_RATE, Probe};
+use super::rate::Observations;
+use super::{Direction, MAX_UNSCHEDULED_BYTES, MIN_BULK_BYTES, Usage};
 use crate::Time;
+use crate::config::KIB;
 use crate::io::SessionKey;
 use crate::time::{Timer, TimerSet};
+use crate::timers::TIMER_GRANULARITY;
 
 /// A longer queue shows that the link is congested.
 const MAX_SHORT_QUEUE_LENGTH: usize = 2;
-/// The time between two small grants while handshakes or datagrams wait for the CPU.
+const MIN_NODE_LIMIT_BYTES: usize = 64 * KIB;
+/// The time between two grants while the CPU is the bottleneck.
 const BUSY_GRANT_INTERVAL: Duration = Duration::from_millis(1);
-/// The longest that a single session's activity stays in its partition.
+/// The longest that a single session's observations stay in its partition.
 const SYNC_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_EXEMPT_DELAY_SECONDS: f64 = 0.004;
+/// A deadline that is handled this late shows that the node was paused.
+const MIN_PAUSE: Duration = Duration::from_millis(8);
+
+#[derive(Default)]
+struct NodeState {
+    pacer: Mutex<Pacer>,
+    charged_bytes: AtomicUsize,
+}
 
 #[derive(Default)]
 pub(crate) struct TransferScheduler {
-    node: Arc<NodeLink>,
-    direction: Direction,
+    node: Arc<NodeState>,
     partition_index: u8,
-    status: LinkStatus,
-    /// What the node does not have yet.
+    status: PacerStatus,
+    /// What the pacer does not have yet.
     observations: Observations,
-    ungranted_bytes: usize,
     /// The session of the latest loss. Its further losses indicate its own path, and not the node's link.
     lossy_session: Option<SessionKey>,
-    /// The session whose activity the node got last, and until when it counts.
+    /// The session whose activity the pacer got last, and until when it counts.
     reported_activity: (SessionKey, Time),
-    /// The queue's lowest rank has changed, or another partition has assigned a grant to this one.
-    pub(super) is_turn_due: bool,
-    pub(super) is_cpu_busy: bool,
-    pub(super) is_cpu_saturated: bool,
+    reservation: Option<Reservation>,
     granted_at: Time,
-    pending_action: Option<Action>,
+    /// When the partition was last seen to run, and when its latest pause ended.
+    running_at: Time,
+    resumed_at: Option<Time>,
+    pub(super) is_cpu_busy: bool,
+    pub(super) concurrency: ConcurrencyLimit,
     probe: Probe,
-    exempt_session: Option<SessionKey>,
 
     flows: FxHashMap<SessionKey, Flow>,
-    queue: FlowQueue,
+    queue: BTreeSet<(Priority, SessionKey)>,
+    age_share: AgeShare,
     lengths: RecentLengths,
     timers: TimerSet<SessionKey>,
     charged_bytes: usize,
@@ -72,54 +86,59 @@ impl TransferScheduler {
         self.charged_bytes
     }
 
-    /// Returns the remainder of the transfer at `index` in the queue.
+    /// Returns the remainder of the transfer at `index` in the queue, if it waits for the link and not for its own path.
     pub fn find_queued_remainder(&self, index: usize) -> Option<u64> {
-        Some(self.queue.iter().nth(index)?.0.rank)
+        let (priority, _) = self.queue.iter().nth(index)?;
+        (priority.saturation == 0).then_some(priority.remaining_bytes)
     }
 
-    /// Returns when `byte_count` bytes have passed at the node's rate, if the previous ones have passed at `start`.
-    pub fn pace_bytes(&mut self, now: Time, start: Time, byte_count: u64) -> Time {
-        self.update_node(now, |_, state| state.pace_bytes(now, start, byte_count as isize))
+    /// Returns when `byte_count` bytes have passed at the node's rate, if the previous ones have passed at `free_at`.
+    pub fn pace_bytes(&mut self, now: Time, free_at: Time, byte_count: u64) -> Time {
+        self.update_pacer(now, |pacer| pacer.pace_bytes(now, free_at, byte_count as usize))
     }
 
     /// Returns how many bytes the session may take. If none, it is queued for a grant. `remaining_bytes` is the rest of
     /// its shortest transfer.
     pub fn poll_allowance(&mut self, now: Time, key: SessionKey, remaining_bytes: Option<u64>) -> usize {
-        let flow = self.flows.get(&key);
         if !self.is_contended(now) {
-            if flow.is_some_and(|flow| flow.request.is_some()) {
-                self.update_flow(now, key, |flow, _| flow.request = None);
+            if self.is_queued(key) {
+                self.update_flow(now, key, |flow| flow.request = None);
             }
             return usize::MAX;
         }
-        if flow.is_none_or(|flow| flow.allowance == 0) {
-            let is_new =
-                flow.is_none_or(|flow| flow.request.is_none() && flow.last_grant.time == Time::ZERO && !flow.is_exempt);
-            let is_exempt = is_new && self.update_node(now, |_, state| state.admit_exemption(now));
-            self.request_grant(now, key, remaining_bytes);
-            if let Some(previous) = self.exempt_session.filter(|_| is_exempt) {
-                self.end_exemption(now, previous);
-            }
-            if is_exempt || self.flows[&key].is_exempt {
-                self.exempt_session = Some(key);
-                self.update_flow(now, key, |flow, _| {
-                    flow.is_exempt = true;
-                    flow.grant_slow_start();
-                });
-            }
-            self.observations.slow_path_count += usize::from(!self.is_queued(key));
-            // A session that has no competitor need not wait for the next pass.
-            if self.queue.len() == 1 && self.is_queued(key) && !self.node.has_waiters() {
-                self.take_own_turn(now);
-            }
+        if let Some(allowance @ 1..) = self.flows.get(&key).map(Flow::count_allowance) {
+            return allowance;
         }
-        self.flows[&key].allowance
+        self.request_grant(now, key, remaining_bytes);
+        if self.queue.len() == 1 && self.grant_next(now).is_some() {
+            return self.flows[&key].allowance;
+        }
+        if self.flows[&key].needs_exemption(now)
+            && !self.is_cpu_busy
+            && self.update_pacer(now, |pacer| pacer.admit_exemption(now))
+        {
+            self.update_flow(now, key, |flow| {
+                (flow.request, flow.exemption) = (None, Some(Box::new(Exemption::new(now))))
+            });
+        }
+        self.flows[&key].count_allowance()
+    }
+
+    /// In the fallback, adds up to `demand` bytes to the session's allowance without a wait. Gifts wait for payloads, so
+    /// those must not be slower than without a schedule. Returns whether the fallback applies.
+    pub fn admit_payload(&mut self, now: Time, key: SessionKey, demand: usize) -> bool {
+        let is_fallback = self.status.is_fallback && self.is_contended(now);
+        if is_fallback {
+            let byte_count = self.update_pacer(now, |pacer| pacer.admit_payload(now, demand));
+            self.update_flow(now, key, |flow| flow.allowance += byte_count);
+        }
+        is_fallback
     }
 
     /// Takes `byte_count` bytes that the session is about to write, or grants credit for.
     pub fn consume_allowance(&mut self, now: Time, key: SessionKey, byte_count: usize) {
         if self.is_contended(now) {
-            self.update_flow(now, key, |flow, _| flow.consume_allowance(byte_count));
+            self.update_flow(now, key, |flow| flow.consume_allowance(byte_count));
         }
         self.open_flow(now, key, byte_count);
     }
@@ -127,14 +146,8 @@ impl TransferScheduler {
     /// Returns whether a message of `byte_count` bytes may be sent at once. If not, it must become a transfer.
     pub fn admit_message(&mut self, now: Time, key: SessionKey, byte_count: usize) -> bool {
         self.record_burst(now, key, byte_count);
-        if !self.is_contended(now) {
-            return true;
-        }
-        let is_admitted =
-            self.queue.is_empty() && self.update_node(now, |_, state| state.admit_message(now, byte_count));
-        // Its acknowledgement is not tracked.
-        self.observations.delivered_bytes += if is_admitted { byte_count } else { 0 };
-        is_admitted
+        !self.is_contended(now)
+            || (self.queue.is_empty() && self.update_pacer(now, |pacer| pacer.try_admit(now, byte_count)))
     }
 
     /// Records that the session has `byte_count` unacknowledged bytes, which may have needed no allowance.
@@ -149,221 +162,266 @@ impl TransferScheduler {
     pub fn report_usage(&mut self, now: Time, key: SessionKey, usage: Usage) {
         self.open_flow(now, key, usage.expected_bytes);
         if self.flows.contains_key(&key) {
-            let unused_bytes = self.update_flow(now, key, |flow, _| flow.apply_usage(now, usage));
+            let unused_bytes = self.update_flow(now, key, |flow| {
+                let unused_bytes = flow.allowance + flow.prepaid_bytes.saturating_sub(usage.expected_bytes);
+                (flow.allowance, flow.prepaid_bytes) = (0, flow.prepaid_bytes.min(usage.expected_bytes));
+                (flow.is_backlogged, flow.round_trip) = (usage.is_backlogged, usage.round_trip);
+                flow.set_held_bytes(usage.held_bytes);
+                flow.set_in_flight(usage.expected_bytes + usage.unacknowledged_bytes);
+                let Some(exemption) = &mut flow.exemption else { return Some(unused_bytes) };
+                exemption.allowance = exemption.allowance.saturating_add(unused_bytes);
+                None
+            });
+            let Some(unused_bytes) = unused_bytes else { return };
+            self.observations.has_backlog |= usage.expected_bytes + usage.unacknowledged_bytes > MIN_NODE_LIMIT_BYTES;
             self.refund_bytes(key, unused_bytes);
         }
     }
 
-    /// Records `byte_count` bytes that were written or have arrived.
-    pub fn record_transfer(&mut self, now: Time, key: SessionKey, byte_count: usize) {
-        let ungranted_bytes = self.flows.get_mut(&key).map_or(byte_count, |flow| flow.record_transfer(byte_count));
-        if self.is_contended(now) {
-            self.ungranted_bytes += ungranted_bytes;
-        }
+    /// Returns whether the session must send a ping.
+    pub fn poll_probe(&mut self, key: SessionKey) -> bool {
+        self.probe.sender.take_if(|sender| *sender == key).is_some()
     }
 
-    /// Returns whether the `byte_count` bytes that the session has just written need a prompt acknowledgement.
-    pub fn poll_ack_request(&mut self, now: Time, key: SessionKey, byte_count: usize) -> bool {
-        self.is_contended(now)
-            && self.flows.get_mut(&key).is_some_and(|flow| flow.poll_ack_request(byte_count, &self.status))
+    /// Records `byte_count` bytes that were written or have arrived, and charges those that had no grant.
+    pub fn record_transfer(&mut self, now: Time, key: SessionKey, byte_count: usize) {
+        let unpaid_bytes = self.flows.get_mut(&key).map_or(byte_count, |flow| flow.record_transfer(byte_count));
+        self.concurrency.period_bytes = self.concurrency.period_bytes.saturating_add(byte_count);
+        if self.is_contended(now) {
+            self.observations.admitted_bytes += unpaid_bytes as isize;
+        }
     }
 
     /// Records `byte_count` bytes that were acknowledged or have arrived.
     #[inline]
     pub fn record_delivery(&mut self, now: Time, key: SessionKey, byte_count: usize) {
-        if self.is_contended(now) {
-            self.observations.delivered_bytes += byte_count;
-        }
-        if let Some(flow) = self.flows.get_mut(&key) {
-            flow.record_delivery(now, byte_count, &self.status);
-            if byte_count >= MIN_BULK_BYTES {
-                self.record_activity(now, key, TRANSFER_PERIOD);
+        let (is_contended, mut flow) = (self.is_contended(now), self.flows.get_mut(&key));
+        if let Some(exemption) = flow.as_mut().and_then(|flow| flow.exemption.as_mut()) {
+            if exemption.record_delivery(byte_count) {
+                self.update_pacer(now, |pacer| pacer.exemptions.return_token(EXEMPTION_INTERVAL));
             }
+            return;
+        }
+        if is_contended {
+            self.observations.delivered_bytes += byte_count;
+            self.observations.late_bytes += if flow.as_deref().is_some_and(Flow::is_late) { byte_count } else { 0 };
+        }
+        if byte_count >= MIN_BULK_BYTES && flow.is_some() {
+            self.record_activity(now, key, TRANSFER_PERIOD);
         }
     }
 
     /// Records a gap of `byte_count` bytes in the session's datagrams.
     pub fn record_loss(&mut self, now: Time, key: SessionKey, byte_count: u64) {
-        if byte_count > 0 {
-            self.end_exemption(now, key);
+        if byte_count > 0
+            && self.is_contended(now)
+            && !self.update_exemption(now, key, Duration::MAX)
+            && self.lossy_session.replace(key).is_some_and(|last| last != key)
+        {
+            self.observations.lost_bytes += byte_count.min(MIN_NODE_LIMIT_BYTES as u64);
         }
-        if byte_count > 0 && self.is_contended(now) && self.lossy_session.replace(key).is_some_and(|last| last != key) {
-            self.observations.lost_bytes += byte_count.min(self.status.grant_bytes as u64) as usize;
-        }
-    }
-
-    /// Whether the session waits for the node's link.
-    pub fn is_queued(&self, key: SessionKey) -> bool {
-        self.flows.get(&key).is_some_and(|flow| flow.priority.is_some())
     }
 }
 
 /// The operations of the partition.
 impl TransferScheduler {
     pub(super) fn new(direction: Direction, link_mbit_per_s: u32) -> Self {
-        Self { node: Arc::new(NodeLink::new(link_mbit_per_s)), direction, ..Self::default() }
+        Self {
+            node: Arc::new(NodeState { pacer: Pacer::new(direction, link_mbit_per_s).into(), ..NodeState::default() }),
+            ..Self::default()
+        }
     }
 
     pub(super) fn create_partition(&self, partition_index: u8) -> Self {
-        Self { node: self.node.clone(), direction: self.direction, partition_index, ..Self::default() }
+        Self { node: self.node.clone(), partition_index, ..Self::default() }
     }
 
+    pub(super) fn add_delay(&mut self, now: Time, delay: Duration, round_trip: Duration, is_connection: bool) {
+        self.detect_pause(now);
+        // The first packets after a pause have waited for its end.
+        if self.resumed_at.is_some_and(|time| now - time < TIMER_GRANULARITY) || self.flows.is_empty() {
+            return;
+        }
+        if is_connection && self.is_contended(now) && self.status.rate >= MIN_PROBED_RATE {
+            let waiters = self.queue.iter().rev().skip_while(|(priority, _)| priority.saturation > 0);
+            self.probe.request_ping(now, waiters.map(|&(_, key)| key), |key| self.flows[key].is_waiting());
+            if now < self.status.measured_until {
+                return;
+            }
+        }
+        let sample =
+            Observations { has_datagram_sample: !is_connection, ..Observations::from_sample(delay, round_trip) };
+        // The queue of unscheduled transfers matters only to the base delays of new sessions.
+        let unscheduled = Observations { min_base: sample.min_base, max_delay: delay, ..Observations::default() };
+        self.observations.merge(if self.is_contended(now) { sample } else { unscheduled });
+    }
+
+    /// Returns whether the session is exempt after a `round_trip`.
     #[inline]
-    pub(super) fn is_probed(&self, now: Time, key: SessionKey) -> bool {
-        self.is_contended(now) && (self.probe.has_target(key) || self.exempt_session == Some(key))
+    pub(super) fn update_exemption(&mut self, now: Time, key: SessionKey, round_trip: Duration) -> bool {
+        let (Some(flow), PacerStatus { rate, queue_depth, .. }) = (self.flows.get_mut(&key), self.status) else {
+            return false;
+        };
+        let has_queue = round_trip > flow.round_trip + queue_depth / 2;
+        let Some(exemption) = flow.exemption.take_if(|_| has_queue) else { return flow.exemption.is_some() };
+        if let Some(rate) = exemption.find_higher_rate(now, rate) {
+            self.update_pacer(now, |pacer| pacer.raise_rate(now, rate));
+        }
+        false
     }
 
-    pub(super) fn add_round_trip(&mut self, round_trip: &RoundTrip) {
-        let RoundTrip { is_local, times: [start, _, now], key, minimum } = *round_trip;
-        if now - start > minimum + Duration::from_secs_f64(MAX_EXEMPT_DELAY_SECONDS) {
-            self.end_exemption(now, key);
-        }
-        if let Some(queue_delay) = self.probe.measure_delay(round_trip, self.direction) {
-            let sample = Sample { is_local, queue_delay, round_trip: now - start };
-            self.update_node(now, |_, state| state.controller.add_sample(now, sample));
-        }
+    pub(super) fn find_queue_delay(&mut self, now: Time, round_trip: Duration) -> Duration {
+        self.update_pacer(now, |pacer| pacer.recent_delays.find_queue_delay(now, round_trip))
+    }
+
+    pub(super) fn record_cpu_usage(&mut self, is_saturated: bool) {
+        self.concurrency.record_cpu_usage(is_saturated, self.status.base_round_trip);
+    }
+
+    /// Returns the lowest delay of the latest samples, if the link's rate is configured and they are recent.
+    #[inline]
+    pub(super) fn get_queue_delay(&self, now: Time) -> Option<Duration> {
+        self.status.queue_delay.filter(|_| self.status.measured_until > now)
     }
 
     pub(super) fn record_new_session(&mut self, now: Time) {
-        self.update_node(now, |_, state| state.contention.record_new_session(now));
+        self.update_pacer(now, |pacer| pacer.contention.record_new_session(now));
+    }
+
+    pub fn is_queued(&self, key: SessionKey) -> bool {
+        self.flows.get(&key).is_some_and(|flow| flow.request.is_some())
+    }
+
+    pub(super) fn is_probed(&self, now: Time, key: SessionKey) -> bool {
+        self.probe.is_active(now) && self.flows.get(&key).is_some_and(Flow::is_waiting)
+    }
+
+    #[inline]
+    pub(super) fn is_grant_due(&self, now: Time) -> bool {
+        self.probe.unscheduled_sender.is_some() || self.find_grant_time().is_some_and(|time| time <= now)
     }
 
     pub(super) fn queue_length(&self) -> usize {
         self.queue.len()
     }
 
+    /// Returns when `poll_grant` has work. A partition at its limit waits for its own bytes in flight, so no partition
+    /// has to wake another.
     #[inline]
-    pub(super) fn has_action(&self, now: Time) -> bool {
-        self.probe.sender.is_some()
-            || self.pending_action.is_some()
-            || self.is_turn_due
-            || self.find_grant_time().is_some_and(|time| time <= now)
-    }
-
-    #[inline]
-    pub(super) fn poll_action(&mut self, now: Time) -> Option<Action> {
-        while self.has_action(now) {
-            if let Some(action) = self.probe.sender.take().map(Action::SendPing).or_else(|| self.pending_action.take())
-            {
-                return Some(action);
-            }
-            self.pending_action = self.take_turn(now);
+    pub(super) fn find_grant_time(&self) -> Option<Time> {
+        let (_, key) = self.queue.first()?;
+        if self.concurrency.is_reached() && !self.flows[key].was_running {
+            return None;
         }
-        None
-    }
-
-    pub(super) fn remove_session(&mut self, now: Time, key: SessionKey) {
-        let Some(flow) = self.flows.get_mut(&key) else { return };
-        flow.request = None;
-        if flow.transferred_bytes > 0 {
-            self.lengths.record_length(flow.transferred_bytes);
-        }
-        self.report_usage(now, key, Usage::default());
-        self.flows.remove(&key);
-        self.record_activity(now, key, MESSAGE_PERIOD);
-        self.flows.shrink_to(4 * self.flows.len() + 16);
-    }
-
-    pub(super) fn next_deadline(&self) -> Option<Time> {
-        let grant_time = self.find_grant_time().filter(|_| self.node.is_timer_owner(self.partition_index));
-        self.timers.next_deadline().into_iter().chain(grant_time).min()
-    }
-
-    pub(super) fn handle_timeout(&mut self, now: Time) {
-        while let Some(key) = self.timers.pop_expired(now) {
-            let unused_bytes = self.update_flow(now, key, |flow, _| {
-                flow.timer = Timer::default();
-                flow.expire_charges(now)
-            });
-            self.refund_bytes(key, unused_bytes);
-        }
-    }
-
-    /// Returns the link's time for `byte_count` unused bytes of the session's grants.
-    fn refund_bytes(&mut self, key: SessionKey, byte_count: usize) {
-        let (1.., Some(Flow { last_grant, .. })) = (byte_count, self.flows.get_mut(&key)) else { return };
-        self.observations.admitted_bytes -= byte_count as isize;
-        self.is_turn_due |= self.node.has_waiters();
-        let granted_bytes = byte_count.min(last_grant.byte_count);
-        last_grant.byte_count -= granted_bytes;
-        self.queue.record_refund(granted_bytes, last_grant.is_by_age);
-    }
-
-    /// A node at its limit on bytes in flight needs no timer, since the partition that releases bytes passes them on.
-    #[inline]
-    fn find_grant_time(&self) -> Option<Time> {
+        let limit = self.status.max_node_bytes.max(MIN_NODE_LIMIT_BYTES);
+        let is_at_limit = self.charged_bytes >= limit / 16 && self.node.charged_bytes.load(Relaxed) >= limit;
         let earliest = if self.is_cpu_busy { self.granted_at + BUSY_GRANT_INTERVAL } else { Time::ZERO };
-        (self.node.has_waiters() && self.node.has_room()).then_some(self.status.next_grant_at.max(earliest))
+        (!is_at_limit).then(|| self.reservation.map_or(earliest, |reservation| reservation.start.max(earliest)))
     }
 
-    fn take_own_turn(&mut self, now: Time) {
-        if self.pending_action.is_none() {
-            self.pending_action = self.take_turn(now).filter(|action| !matches!(action, Action::AdvanceSession(_)));
+    /// Returns a queued session that has received an allowance, or that must send a ping.
+    pub(super) fn poll_grant(&mut self, now: Time) -> Option<SessionKey> {
+        self.probe.unscheduled_sender.take().or_else(|| self.grant_next(now))
+    }
+
+    fn grant_next(&mut self, now: Time) -> Option<SessionKey> {
+        if self.observations.delivered_bytes > 0 {
+            self.update_pacer(now, |_| ());
         }
-    }
-
-    fn take_turn(&mut self, now: Time) -> Option<Action> {
-        let (index, rank) = (self.partition_index, self.find_queued_remainder(0));
-        let is_ready = !self.is_cpu_busy || self.granted_at + BUSY_GRANT_INTERVAL <= now;
-        self.is_turn_due = false;
-        self.observations.blocked_count += usize::from(rank.is_some() && !self.node.has_room());
-        let byte_count = match self.update_node(now, |node, state| node.take_turn(state, now, index, rank, is_ready))? {
-            Turn::Own(byte_count) => byte_count,
-            Turn::Other(index) => return Some(Action::WakePartition(index)),
-        };
-        self.observations.admitted_bytes -= byte_count as isize;
-        let key =
-            self.grant_bytes(now, if self.is_cpu_busy { byte_count.min(EFFICIENT_GRANT_BYTES) } else { byte_count });
-        self.node.add_charge(-(byte_count as isize));
-        key.map(Action::AdvanceSession)
-    }
-
-    fn grant_bytes(&mut self, now: Time, byte_count: usize) -> Option<SessionKey> {
-        self.renew_predictions(now);
-        let (key, is_by_age) = self.queue.select_flow(now)?;
-        let (grant, round_trip) = self.update_flow(now, key, |flow, status| {
-            flow.receive_grant(now, byte_count, is_by_age, status);
-            (flow.last_grant, flow.round_trip)
-        });
-        self.queue.record_grant(grant.byte_count, grant.is_by_age);
+        self.find_grant_time().filter(|&time| time <= now)?;
+        if self.reservation.is_none() {
+            self.reservation = Some(self.update_pacer(now, |pacer| pacer.reserve_grant(now)));
+        }
+        let Reservation { byte_count, .. } = self.reservation.take_if(|reservation| reservation.start <= now)?;
         self.granted_at = now;
-        self.observations.admitted_bytes += grant.byte_count as isize;
-        let is_ping_due = self.update_node(now, |_, state| {
-            state.controller.flow_round_trip = round_trip;
-            state.poll_ping(now)
+        let oldest = self.age_share.select_flow(now);
+        let key = oldest.or_else(|| self.find_shortest_flow(now))?;
+        let byte_count = self.extend_grant(key, byte_count);
+        let lifetime = self.status.charge_lifetime;
+        let (is_by_age, allowance) = self.update_flow(now, key, |flow| {
+            flow.receive_grant(now, byte_count, oldest.is_some(), lifetime);
+            (flow.last_grant.is_by_age, flow.allowance)
         });
-        if is_ping_due {
-            let candidates = self.queue.iter().rev().map(|(_, key)| key).chain([key]);
-            self.probe.request_ping(candidates, |key| self.flows.get(&key).is_none_or(Flow::is_idle));
-        }
+        self.age_share.record_grant(byte_count, is_by_age);
+        self.refund_bytes(key, byte_count - allowance);
         Some(key)
     }
 
-    fn end_exemption(&mut self, now: Time, key: SessionKey) {
-        if self.exempt_session.take_if(|exempt| *exempt == key).is_some() && self.flows.contains_key(&key) {
-            self.update_flow(now, key, |flow, _| (flow.is_exempt, flow.last_grant.time) = (false, now));
+    pub(super) fn remove_session(&mut self, now: Time, key: SessionKey) {
+        if self.flows.contains_key(&key) {
+            let length = self.update_flow(now, key, |flow| {
+                (flow.request, flow.last_grant.expiry) = (None, Time::ZERO);
+                flow.transferred_bytes
+            });
+            if length > 0 {
+                self.lengths.record_length(length);
+            }
+            self.report_usage(now, key, Usage::default());
+            self.flows.remove(&key);
+            self.record_activity(now, key, MESSAGE_PERIOD);
+            self.flows.shrink_to(4 * self.flows.len() + 16);
         }
+    }
+
+    pub(super) fn next_deadline(&self) -> Option<Time> {
+        self.timers.next_deadline().into_iter().chain(self.find_grant_time()).min()
+    }
+
+    /// Stops charging the bytes that a slow or paused peer has held for a whole `charge_lifetime`.
+    pub(super) fn handle_timeout(&mut self, now: Time) {
+        self.detect_pause(now);
+        while let Some(key) = self.timers.pop_expired(now) {
+            self.update_flow(now, key, |flow| {
+                flow.timer = Timer::default();
+                flow.charged_bytes = flow.charged_bytes.min(std::mem::take(&mut flow.recent_bytes));
+            });
+        }
+    }
+
+    /// Covers a whole short transfer and the byte that finds its end, which saves credits and acknowledgements.
+    fn extend_grant(&mut self, key: SessionKey, byte_count: usize) -> usize {
+        let flow = &self.flows[&key];
+        let is_first = flow.transferred_bytes == 0 && flow.in_flight_bytes == 0;
+        let limit =
+            if self.is_cpu_busy || !is_first { 0 } else { (4 * byte_count).min(2 * self.status.max_flow_bytes) };
+        let priority = flow.priority.filter(|priority| priority.remaining_bytes < limit as u64);
+        let extended = priority.map_or(0, |priority| priority.remaining_bytes as usize + 1).max(byte_count);
+        let extended = extended.max(if self.status.is_fallback && flow.is_long() { FALLBACK_GRANT_BYTES } else { 0 });
+        self.observations.admitted_bytes += (extended - byte_count) as isize;
+        extended
+    }
+
+    /// Returns the link's time for `byte_count` unused bytes of the session's grant.
+    fn refund_bytes(&mut self, key: SessionKey, byte_count: usize) {
+        if byte_count == 0 {
+            return;
+        }
+        self.observations.admitted_bytes -= byte_count as isize;
+        if let Some(reservation) = &mut self.reservation {
+            let duration = Duration::from_secs_f64(byte_count as f64 / self.status.rate);
+            reservation.start = reservation.start.saturating_sub(duration);
+        }
+        let Some(Flow { last_grant, .. }) = self.flows.get_mut(&key) else { return };
+        let granted_bytes = byte_count.min(last_grant.byte_count);
+        last_grant.byte_count -= granted_bytes;
+        self.age_share.record_refund(granted_bytes, last_grant.is_by_age);
     }
 
     fn request_grant(&mut self, now: Time, key: SessionKey, remaining_bytes: Option<u64>) {
         let lengths = self.lengths;
-        self.update_flow(now, key, |flow, _| flow.request_grant(remaining_bytes, &lengths));
+        self.update_flow(now, key, |flow| flow.request_grant(remaining_bytes, &lengths));
     }
 
     /// Renews the predictions at the front of the queue, since transfers may have ended after they were made.
-    fn renew_predictions(&mut self, now: Time) {
+    fn find_shortest_flow(&mut self, now: Time) -> Option<SessionKey> {
         loop {
-            let Some((priority, key)) = self.queue.iter().next() else { return };
-            if self.flows[&key].request.is_some_and(|request| request.is_predicted) {
+            let &(priority, key) = self.queue.first()?;
+            if self.flows[&key].request?.is_predicted {
                 self.request_grant(now, key, None);
             }
             // Small corrections would otherwise reorder the whole queue for each grant.
-            if self.flows[&key].priority.is_some_and(|new| {
-                new.is_speculative <= priority.is_speculative && new.rank - new.rank / 8 <= priority.rank
-            }) {
-                self.queue.move_flow(key, self.flows[&key].priority, Some(priority));
-                self.flows.entry(key).and_modify(|flow| flow.priority = Some(priority));
-                return;
+            if self.queue.first()?.1 == key || self.flows[&key].priority?.is_close_to(priority) {
+                return Some(key);
             }
         }
     }
@@ -381,44 +439,63 @@ impl TransferScheduler {
             ((self.partition_index, key), now + period, self.reported_activity);
         if key != reported_key || !(reported_expiry..reported_expiry + SYNC_INTERVAL).contains(&expiry) {
             self.reported_activity = (key, expiry);
-            self.update_node(now, |_, state| state.contention.record_session(name, expiry));
+            self.update_pacer(now, |pacer| pacer.contention.record_session(name, expiry));
         }
     }
 
-    /// Exchanges state with the node, and applies `change` to it.
-    fn update_node<T>(&mut self, now: Time, change: impl FnOnce(&NodeLink, &mut LinkState) -> T) -> T {
-        let mut state = self.node.update_state(now, std::mem::take(&mut self.observations), self.is_cpu_saturated);
-        if let byte_count @ 1.. = std::mem::take(&mut self.ungranted_bytes) {
-            state.record_ungranted_bytes(now, byte_count);
+    /// Keeps a pause of this node out of the measurements.
+    #[inline]
+    fn detect_pause(&mut self, now: Time) {
+        if now - std::mem::replace(&mut self.running_at, now) >= MIN_PAUSE
+            && let Some(deadline) = self.next_deadline().filter(|&deadline| now - deadline >= MIN_PAUSE)
+        {
+            self.resumed_at = Some(now);
+            self.node.pacer.lock().unwrap_or_else(PoisonError::into_inner).skip_pause(deadline, now);
         }
+    }
+
+    /// Exchanges state with the node's pacer, and applies `change` to it.
+    fn update_pacer<T>(&mut self, now: Time, change: impl FnOnce(&mut Pacer) -> T) -> T {
+        self.detect_pause(now);
+        let mut pacer = self.node.pacer.lock().unwrap_or_else(PoisonError::into_inner);
+        pacer.add_observations(now, std::mem::take(&mut self.observations));
         if self.queue.len() > MAX_SHORT_QUEUE_LENGTH {
-            state.record_backlog(now);
+            pacer.record_backlog(now);
         }
-        let output = change(&self.node, &mut state);
-        self.status = state.get_status();
+        let output = change(&mut pacer);
+        self.status = pacer.status();
         output
     }
 
-    /// Applies `change` to the session's flow, and keeps the queue, the timers and the totals consistent.
-    fn update_flow<T>(&mut self, now: Time, key: SessionKey, change: impl FnOnce(&mut Flow, &LinkStatus) -> T) -> T {
+    /// Applies `change` to the session's flow, and keeps the queues, the timers and the totals consistent.
+    fn update_flow<T>(&mut self, now: Time, key: SessionKey, change: impl FnOnce(&mut Flow) -> T) -> T {
         let flow = self.flows.entry(key).or_default();
-        let previous_charge = flow.count_charge();
-        flow.is_incoming = matches!(self.direction, Direction::Incoming);
+        let (previous_charge, previous_age) = (flow.charged_bytes, flow.passed_over_at);
+        self.concurrency.running_count -= usize::from(flow.was_running);
         flow.record_activity(now);
-        let output = change(flow, &self.status);
+        let output = change(flow);
         let priority = flow.compute_priority(&self.status);
         if priority != flow.priority {
-            let first = self.queue.iter().next();
-            self.queue.move_flow(key, std::mem::replace(&mut flow.priority, priority), priority);
-            self.is_turn_due |= self.queue.iter().next() != first;
+            if let Some(previous) = std::mem::replace(&mut flow.priority, priority) {
+                self.queue.remove(&(previous, key));
+                self.age_share.queue.remove(&(previous_age, key));
+            }
+            self.queue.extend(priority.zip(Some(key)));
+            let eligible = priority.filter(|new| new.saturation < MAX_SATURATION);
+            self.age_share.queue.extend(eligible.map(|_| (flow.passed_over_at, key)));
         }
-        match flow.update_expiry(now, &self.status) {
-            Time::MAX => self.timers.disarm(&mut flow.timer, key),
-            deadline => self.timers.arm(&mut flow.timer, key, deadline),
+        flow.was_running = flow.is_running(now);
+        self.concurrency.running_count += usize::from(flow.was_running);
+        if previous_charge == 0 || flow.charged_bytes == 0 {
+            self.timers.disarm(&mut flow.timer, key);
         }
-        if let difference @ 1.. = flow.count_charge().wrapping_sub(previous_charge) {
+        let expiry = (flow.charged_bytes > 0).then(|| now + self.status.charge_lifetime + 2 * flow.round_trip);
+        if let Some(deadline) = expiry.or(flow.was_running.then(|| flow.find_running_end())) {
+            self.timers.arm(&mut flow.timer, key, deadline);
+        }
+        if let difference @ 1.. = flow.charged_bytes.wrapping_sub(previous_charge) {
             self.charged_bytes = self.charged_bytes.wrapping_add(difference);
-            self.node.add_charge(difference as isize);
+            self.node.charged_bytes.fetch_add(difference, Relaxed);
         }
         output
     }

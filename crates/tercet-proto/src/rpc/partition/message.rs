@@ -42,8 +42,6 @@ pub(in crate::rpc) enum Task {
     /// The call was made while its session was interrupted.
     InterruptCall(SessionKey, CallId),
     UpdateCall(ReferenceId, Position, CallUpdate),
-    /// Another partition has assigned a grant to this one.
-    WakeTransfers,
     FailStream(StreamId, Box<StreamError>),
     CloseStream(StreamId),
     SetStreamTimeout(StreamId, Duration),

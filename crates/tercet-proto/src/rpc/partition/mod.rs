@@ -32,7 +32,6 @@ use crate::handshake::SessionInfo;
 use crate::io::SessionKey;
 use crate::link::{LinkHandle, Transport};
 use crate::stream::{StreamContext, Streams};
-use crate::transfer::Action;
 use crate::*;
 
 /// One `handle_timeout` handles this many timers of sessions and releases of exports. The others stay due, so that other
@@ -174,14 +173,8 @@ impl Partition {
             if !self.transport.has_inputs() {
                 return;
             }
-            while let Some(action) = self.transport.transfers.poll_action(self.transport.now) {
-                match action {
-                    Action::AdvanceSession(key) => self.tables.outbox.schedule_session(key),
-                    Action::SendPing(key) => {
-                        self.update_link(key, |link| link.schedule().map(|(link, _)| link.request_probe()));
-                    }
-                    Action::WakePartition(index) => self.tables.outbox.send(index, Task::WakeTransfers),
-                }
+            while let Some(key) = self.transport.transfers.poll_grant(self.transport.now) {
+                self.tables.outbox.schedule_session(key);
             }
             let Some((channel, bytes)) = self.transport.poll_loopback() else { return };
             self.update_session(SessionKey::LOOPBACK, |session| session.handle_data(channel, bytes));
@@ -234,7 +227,6 @@ impl Partition {
                 let progress_at = channels.into_iter().filter_map(find_start).max();
                 self.tables.check_queued_transfer(id, progress_at.unwrap_or(Time::ZERO));
             }
-            Task::WakeTransfers => self.transport.transfers.wake(),
             Task::FailStream(id, error) => self.fail_stream(id, *error),
             Task::SetSenderTimeout(id, timeout) => {
                 self.update_stream(id, |streams, context| streams.set_sender_timeout(context, id, timeout));

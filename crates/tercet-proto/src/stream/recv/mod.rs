@@ -189,11 +189,7 @@ impl Receivers {
         let needs_sweep = promised > 0 || self.bulk_window > 0;
         self.sweep_at = needs_sweep.then(|| self.sweep_at.unwrap_or(now + context.compute_credit_lifetime() / 4));
         context.account.set_promised_bytes(promised);
-        // The unused credit of the next stream waits for its sender or its path. A payload can overtake it.
-        let waiter =
-            self.credit_queue.front().filter(|_| self.usage().payloads == 0).and_then(|&id| self.channels.get(id));
-        let unsent = waiter.map_or(0, |waiter| waiter.compute_usage().expected);
-        context.report_usage(Incoming, self.usage(), Backlog { unsent, ..Backlog::default() });
+        context.report_usage(Incoming, self.usage(), Backlog::default());
     }
 
     /// Grants credit before any payload gets some, if it is the turn of the streams.
@@ -277,7 +273,6 @@ impl Metered for Receiver {
             uncredited: self.received.saturating_sub(limit.max(self.consumed)) as usize,
             expected,
             held: 0,
-            pending_count: 0,
             promised: limit.saturating_sub(self.received + MIN_WINDOW_BYTES as u64) as usize,
         }
     }
