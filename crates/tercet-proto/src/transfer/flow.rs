@@ -126,6 +126,7 @@ impl Flow {
         let prepaid_bytes = byte_count.min(self.prepaid_bytes);
         self.prepaid_bytes -= prepaid_bytes;
         self.transferred_bytes += byte_count as u64;
+        self.held_bytes = self.held_bytes.saturating_sub(byte_count);
         byte_count - prepaid_bytes
     }
 
@@ -156,7 +157,6 @@ impl Flow {
         }
         // With a byte to spare, the source would produce another chunk.
         self.allowance = if is_for_held_bytes { byte_count.min(self.held_bytes) } else { byte_count };
-        self.held_bytes = self.held_bytes.saturating_sub(byte_count);
     }
 
     /// Whether it waits for a grant, and has no bytes on its path.

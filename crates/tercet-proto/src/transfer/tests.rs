@@ -523,6 +523,24 @@ fn finish_a_chunk_before_other_sources_produce_one() {
     }
 }
 
+#[test]
+fn keep_the_priority_of_a_chunk_that_uses_a_part_of_each_grant() {
+    let ((mut transfers, _), mut now) = (queue_sessions(200, None), Time::ZERO);
+    let (key, mut held_bytes) = (wait_for_grant(&mut transfers, &mut now), 20 * KIB);
+    while held_bytes > 0 {
+        let scheduler = &mut transfers[Outgoing];
+        // The session's credit or memory allows only this much.
+        scheduler.consume_allowance(now, key, KIB);
+        scheduler.record_transfer(now, key, KIB);
+        held_bytes -= KIB;
+        scheduler.report_usage(now, key, Usage { held_bytes, ..Usage::default() });
+        if held_bytes > 0 && scheduler.poll_allowance(now, key, Some(1 << 30)) == 0 {
+            // One grant in eight goes to the oldest flow.
+            assert!((0..2).any(|_| wait_for_grant(&mut transfers, &mut now) == key), "held_bytes={held_bytes}");
+        }
+    }
+}
+
 /// Returns the number of grants in the next half millisecond. Each finds its source pending, and is refunded.
 fn count_pending_sources(transfers: &mut Transfers, now: &mut Time) -> usize {
     let (end, mut count) = (*now + MILLISECOND / 2, 0);
