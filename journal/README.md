@@ -101,7 +101,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [foreign-delay](decisions/streams/foreign-delay.md) | A drain measures the delay that others cause, and transfers keep their own queue above it. |
 | [link-rate](decisions/streams/link-rate.md) | Distant sessions take their distance from a nearby peer for a queue. A node with `link_mbit_per_s` corrects that guess, which lets `workloads/distant.toml` pass; without the setting the correction made other stampedes worse, so the defect remains there (K62). |
 | [memory-pools](decisions/streams/memory-pools.md) | Outgoing bytes, arguments and results have pools with a minimum and one queue each, and a receiver can discard a partial payload and request it again. That closes K8, K9, K10, K19 and K20 between nodes of this release, at no cost to a small call. It replaces the special cases, but the code is about 450 lines longer. |
-| [next-scheduler](decisions/streams/next-scheduler.md) | The known causes were fixed inside the existing scheduler, which therefore grew. The next steps are several connections for a session, longer grants, and a replacement of the fallback regime; none of them is built. |
+| [next-scheduler](decisions/streams/next-scheduler.md) | The known causes were fixed inside the existing scheduler, which therefore grew. Longer grants and a replacement of the fallback regime (steps 2 and 3) were then tried, and lost. |
 | [payload-priority](decisions/streams/payload-priority.md) | A payload precedes streams in the scheduler and on its connection. |
 | [pool-fairness](decisions/streams/pool-fairness.md) | Waiting in the kernel's accept queue. Replaced by connection-slots. |
 | [reply-memory](decisions/streams/reply-memory.md) | A handler is not polled while its session's replies exceed their limit. |
@@ -109,6 +109,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [stampede-transfers](decisions/streams/stampede-transfers.md) | On a fast link, a short transfer costs its datagrams. It assumes the size of other links, and skips slow start. |
 | [stream-credit](decisions/streams/stream-credit.md) | Real bytes are charged, not reservations. |
 | [streamed-byte](decisions/streams/streamed-byte.md) | The floor of a byte is one cipher pass and one copy through the kernel. |
+| [transfer-rounds](decisions/streams/transfer-rounds.md) | Both lost, and the paced scheduler stays. A window of bytes in flight cannot fill a link in both directions. A rate that is decided every 8 ms, with grants of 1 ms, halves the CPU time of a full 1 Gbit/s link, but yields to foreign queues and drops more behind short ones. Its long grants do not work under the existing controller. |
 | [transfer-scheduler](decisions/streams/transfer-scheduler.md) | A node paces its own link, and finishes the shortest transfer first. |
 
 ### testing

@@ -1,7 +1,7 @@
 # What the transfer scheduler still needs
 
-**Conclusion.** The known causes were fixed inside the existing scheduler, which therefore grew. The next steps are several connections for a session,
-longer grants, and a replacement of the fallback regime; none of them is built.
+**Conclusion.** The known causes were fixed inside the existing scheduler, which therefore grew. Longer grants and a replacement of the fallback regime (steps 2 and 3)
+were then [tried, and lost](transfer-rounds.md).
 
 | `transfer/`, without tests | 746687a | Now |
 |---|---|---|
@@ -34,5 +34,5 @@ longer grants, and a replacement of the fallback regime; none of them is built.
 ## Open: memory on a fleet
 
 On 112 virtual machines with a round trip of 2.3 ms, one run of `stampede-download.toml` finished all transfers in 52 s, with a residents' p99 of 18 ms, but the shard grew by 394 MiB. That is
-about 80 KB for each session, which suggests partly written chunks. One candidate: `Flow::receive_grant` subtracts a whole grant from `held_bytes`, so a flow that can
-use only a part of it, for lack of credit, loses its priority for the rest. That was found by reading, and is not confirmed.
+about 80 KB for each session, which suggests partly written chunks. `Flow::receive_grant` subtracted a whole grant from `held_bytes`, so a flow that could
+use only a part of it, for lack of credit or memory, lost its priority for the rest. A unit test showed that, and it is fixed. Whether it caused the growth on the fleet is not confirmed.
