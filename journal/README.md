@@ -116,7 +116,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Conclusion |
 |---|---|
-| [benchmark-of-the-targets](decisions/testing/benchmark-of-the-targets.md) | They use the benchmark's hosts, generators and metrics, with kernel links, instead of two programs of their own. That took about 900 lines instead of 2,700, and the controls match those of the programs. |
+| [benchmark-of-the-targets](decisions/testing/benchmark-of-the-targets.md) | They use the benchmark's hosts, generators and metrics, with kernel links, instead of two programs of their own. That took about 1,000 lines instead of 2,700, and the controls match those of the programs. |
 | [bottleneck-links](decisions/testing/bottleneck-links.md) | The grid, the simulator and the benchmark emulate a tail-drop queue, which loopback lacks. |
 | [cluster-simulation](decisions/testing/cluster-simulation.md) | Whole nodes run on one runtime with paused time. |
 | [fault-workloads](decisions/testing/fault-workloads.md) | Open-loop load follows from the seed, and continues while nodes die. |
@@ -128,7 +128,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [history-checking](decisions/testing/history-checking.md) | Every call is checked, from summaries of logs that survive a kill. |
 | [independent-check](decisions/testing/independent-check.md) | A second program and checker test the promises without their authors' assumptions. |
 | [kernel-links](decisions/testing/kernel-links.md) | The kernel queues the grid's links, with one `tbf` on an `ifb` device for each direction, and a forwarder only adds delays. `gigabytes` then takes 2.3 cores on plain sockets; with delays, only one of six runs kept up with 2.4 GB/s, on shared cores. |
-| [persistent-workloads](decisions/testing/persistent-workloads.md) | A shard appends execution counts and upload offsets to a mapped log, and a resumable artifact is compared byte for byte with its generated content. `crash.toml` passes at a fifth of its size. Off loopback, the kernel's limit on ICMP errors makes six times as many calls end unknown. |
+| [persistent-workloads](decisions/testing/persistent-workloads.md) | A shard appends execution counts and upload offsets to a mapped log, and a resumable artifact is compared byte for byte with its generated content. `crash.toml` passes at a fifth of its size. Off loopback, the kernel's limit on ICMP errors made six times as many calls end unknown, until holders began to withhold calls from a silent host. |
 | [replicas-in-the-grid](decisions/testing/replicas-in-the-grid.md) | The seed chooses every host, so the grid has no use for a `ReplicaSet`. |
 | [restart-models](decisions/testing/restart-models.md) | Six small models replace one large one. They show that a revocation log must not be purged, and an eviction must not be cut off, by the wall clock: tokens need a sequence number of the log. |
 | [simulation](decisions/testing/simulation.md) | The simulator drives the production state machine, with real cryptography. |

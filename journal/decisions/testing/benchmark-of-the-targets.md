@@ -1,6 +1,6 @@
 # The cases of transfers and assignments in the benchmark
 
-**Conclusion.** They use the benchmark's hosts, generators and metrics, with kernel links, instead of two programs of their own. That took about 900
+**Conclusion.** They use the benchmark's hosts, generators and metrics, with kernel links, instead of two programs of their own. That took about 1,000
 lines instead of 2,700, and the controls match those of the programs.
 
 The separate programs had their own processes, options, content and gRPC service. Copying them would have kept every option, and three sets of plumbing.

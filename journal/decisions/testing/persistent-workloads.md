@@ -1,7 +1,8 @@
 # Persistent objects and resumable artifacts in the grid
 
 **Conclusion.** A shard appends execution counts and upload offsets to a mapped log, and a resumable artifact is compared byte for byte with its
-generated content. `crash.toml` passes at a fifth of its size. Off loopback, the kernel's limit on ICMP errors makes six times as many calls end unknown.
+generated content. `crash.toml` passes at a fifth of its size. Off loopback, the kernel's limit on ICMP errors made six times as many calls end unknown, until holders
+began to withhold calls from a silent host.
 
 ## The execution index
 
@@ -35,5 +36,7 @@ Single runs on a shared machine. No history had a violation, and no reference br
 
 On loopback every holder learned that the port was closed. In namespaces, 23 of 41 learned of the crash only from the successor, and transmitted calls
 until then. The cause is Linux's limit on the rate of ICMP errors, from which loopback is exempt: without it, all 35 learned of the closed port.
+
+A holder now withholds calls once an acknowledgement is 100 ms late. The run in namespaces then has 99.5% and 413, and `crash-small.toml` 97.1% and 364.
 
 `faults-small.toml` also passes, with two seeds, when 70% of its objects are persistent and its artifacts resumable.
