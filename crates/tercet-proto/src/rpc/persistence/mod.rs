@@ -34,6 +34,8 @@ type WallTime = Duration;
 const MIN_OBSOLETE_RECORDS: usize = 4096;
 /// Unused groups are removed whenever the number of groups has doubled, and grown by this many.
 const MIN_GROUP_GROWTH: usize = 1024;
+/// This many revocations can wait for a write, even if the log keeps fewer.
+pub(super) const MIN_WAITER_LIMIT: usize = 4096;
 
 /// The contents of a node's state directory, which its partitions share. The driver performs the writes.
 pub struct StoredState {
@@ -151,7 +153,7 @@ impl StoredState {
         let group = log.groups.remove(&revoker).and_then(|group| group.upgrade());
         let members = group.map(|group| group.revoke()).unwrap_or_default();
         self.append_record(&mut log, now, |entry| Record::Revocation { revoker, entry });
-        match log.waiters.len() < self.max_entry_count {
+        match log.waiters.len() < self.max_entry_count.max(MIN_WAITER_LIMIT) {
             true => log.waiters.push(waiter.clone()),
             false => waiter.withhold_confirmation(),
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::memory::Resource;
+use crate::rpc::persistence::MIN_WAITER_LIMIT;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -265,6 +266,28 @@ fn confirm_a_revocation_only_once_a_write_has_succeeded() {
     cluster.restart_host(&Config::default());
     cluster.run_for(15 * SECOND);
     assert_eq!(cluster.get_state(CALLEE, gift), ReferenceState::Broken(ReferenceError::Revoked));
+}
+
+#[test]
+fn give_every_revocation_a_result_while_the_disk_lags() {
+    for count in [MIN_WAITER_LIMIT, MIN_WAITER_LIMIT + 1] {
+        let (mut cluster, reference) = Cluster::new(&Config { max_logged_revocations: 1, ..Config::default() });
+        let recipient = cluster.endpoints[CALLEE].0.tables.node.id;
+        for _ in 0..count {
+            let revoker = cluster.endpoints[CALLER].create_revoker();
+            let gift = Gift { revokers: vec![revoker], ..reference.into() };
+            assert!(matches!(cluster.endpoints[CALLER].issue_certificate(&gift, recipient), Poll::Ready(Ok(_))));
+            cluster.endpoints[CALLER].revoke(revoker);
+        }
+        cluster.run_for(SECOND);
+        cluster.write_state(true);
+        cluster.run_for(SECOND);
+        let events = cluster.take_events(CALLER);
+        let is_confirmed = count == MIN_WAITER_LIMIT;
+        let is_expected =
+            |event: &&Event| matches!(event, Event::Revoked { result, .. } if result.is_ok() == is_confirmed);
+        assert_eq!(events.iter().filter(is_expected).count(), count);
+    }
 }
 
 #[test]

@@ -70,7 +70,7 @@ impl Exports {
                 });
             }
             ExportFrame::Revoke { revoker, last_expiry, serials } => {
-                self.ledger.revoke(context, revoker, last_expiry, &serials.0)
+                self.ledger.revoke(context, revoker, last_expiry, &serials.0)?
             }
             ExportFrame::KeepOpen(is_kept_open) => {
                 self.is_kept_open = is_kept_open;

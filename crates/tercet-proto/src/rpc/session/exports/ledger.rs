@@ -149,7 +149,13 @@ impl Ledger {
     }
 
     /// Starts to end the gifts of `revoker`, whose certificates include `serials` and expire by `last_expiry`.
-    pub fn revoke(&mut self, context: &mut Context, revoker: RevokerId, last_expiry: Time, serials: &[NumberBlock]) {
+    pub fn revoke(
+        &mut self,
+        context: &mut Context,
+        revoker: RevokerId,
+        last_expiry: Time,
+        serials: &[NumberBlock],
+    ) -> Result<(), &'static str> {
         let records = self.open_records(last_expiry.max(context.now() + MIN_PURGE_INTERVAL));
         // A revocation can overtake the redemptions that it must stop.
         match check_record_count(context, records.count_revocations()) {
@@ -168,8 +174,11 @@ impl Ledger {
         if let Some(restored_members) = log_revocation(context, &revocation).filter(|members| !members.is_empty()) {
             records.pending_revocations.push_front((revocation.clone(), restored_members));
         }
+        let may_confirm = revocation.may_confirm();
         records.pending_revocations.push_front((revocation, members.unwrap_or_default()));
         self.continue_revocations(context);
+        // The giver would wait for its confirmation for as long as the session lasts.
+        may_confirm.then_some(()).ok_or("revocations that wait for the state directory exceed max_logged_revocations")
     }
 
     /// Tells one export of its revocation, and further ones while the step has room. Returns whether any remain.
