@@ -201,3 +201,54 @@ fn keep_a_detached_upload_through_a_pause_of_its_reader() {
     network.run_for(Config::default().call_timeout);
     assert!(matches!(network.endpoints[HOST].stream(incoming).read(), Poll::Ready(Err(_))));
 }
+
+/// Reports the progress of `request` every 10 s. Returns the time of the last report.
+fn report_progress_for(network: &mut Network, request: &Request, duration: Duration) -> Time {
+    for _ in 0..duration.as_secs() / 10 {
+        network.run_for(10 * SECOND);
+        network.endpoints[HOST].request(request.id).report_progress();
+    }
+    network.now
+}
+
+#[test]
+fn keep_a_detached_call_behind_a_call_that_reports_progress() {
+    for (length, is_detached) in PAYLOAD_LENGTHS.into_iter().flat_map(|length| [(length, false), (length, true)]) {
+        let (mut network, reference) = create_network();
+        let id = network.start_call(reference, OutgoingCall::default());
+        is_detached.then(|| network.endpoints[CALLER].call(id).detach());
+        let request = network.take_request(HOST).unwrap();
+        for _ in 0..2 {
+            let id = network.start_call(reference, create_call(vec![0; length]));
+            network.endpoints[CALLER].call(id).detach();
+        }
+        report_progress_for(&mut network, &request, JOB_TIMEOUT);
+        assert!(!network.events[HOST].iter().any(|event| matches!(event, Event::RequestCancelled(_))));
+        network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+        assert_eq!(network.answer_requests(HOST).len(), 2, "length={length}, is_detached={is_detached}");
+    }
+}
+
+#[test]
+fn break_the_reference_of_a_detached_call_behind_a_call_whose_reports_of_progress_end() {
+    for length in PAYLOAD_LENGTHS {
+        let (mut network, reference) = create_network();
+        network.start_call(reference, OutgoingCall::default());
+        let request = network.take_request(HOST).unwrap();
+        let deadline = report_progress_for(&mut network, &request, JOB_TIMEOUT) + Config::default().call_timeout;
+        check_retention(&mut network, (CALLER, reference), length, deadline);
+    }
+}
+
+#[test]
+fn ignore_reports_of_progress_for_a_fixed_deadline() {
+    let (mut network, reference) = create_network();
+    let id = network.start_call(reference, OutgoingCall { timeout: Some(25 * SECOND), ..OutgoingCall::default() });
+    let request = network.take_request(HOST).unwrap();
+    for _ in 0..3 {
+        network.run_for(9 * SECOND);
+        network.send_frame(HOST, request.id.session, &ImportFrame::Progress(request.id.call));
+    }
+    let expected = CallError::OutcomeUnknown(UnknownReason::Timeout { timeout: 25 * SECOND });
+    assert_eq!(network.find_outcome(id), Some(Err(expected)));
+}

@@ -47,7 +47,8 @@ impl Export {
             _ if self.queue.blocking_call().is_none() && !self.queue.queued.is_empty() => now,
             // Only its caller knows the deadline of a call with streams, and reports when that has passed.
             (None, Some(call)) if call.terms.has_streams() && !call.terms.is_cancelled() => now,
-            (None, Some(call)) => now.min(self.busy_since + call.terms.timeout()),
+            // A handler's reports of progress move `made_at`.
+            (None, Some(call)) => now.min(self.busy_since.max(call.made_at) + call.terms.timeout()),
             (None, None) => self.busy_since,
         };
         BusyReport { time: now, busy_until }
