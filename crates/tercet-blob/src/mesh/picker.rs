@@ -62,6 +62,8 @@ struct SourceView {
     is_punctual: bool,
     /// The imports that it has announced, and when they are overdue.
     imports: VecDeque<(Instant, PieceSet)>,
+    /// Only its first announcement of a piece counts, so that false ones cannot delay that piece for ever.
+    announced: PieceSet,
     available: PieceSet,
     /// `available` at the last two calls of `age_pieces`, the older first.
     snapshots: [PieceSet; 2],
@@ -82,6 +84,7 @@ impl Picker {
             is_responsive: true,
             is_punctual: true,
             imports: VecDeque::new(),
+            announced: empty.clone(),
             available: empty.clone(),
             snapshots: [empty.clone(), empty.clone()],
             stripes: (Vec::new(), empty),
@@ -113,7 +116,9 @@ impl Picker {
     }
 
     pub fn add_import(&mut self, key: SourceKey, pieces: PieceSet, overdue_at: Instant) {
-        if let Some(SourceView { imports, .. }) = self.sources.get_mut(&key) {
+        if let Some(SourceView { imports, announced, .. }) = self.sources.get_mut(&key) {
+            let pieces = pieces.without(announced);
+            announced.union_with(&pieces);
             imports.drain(..(imports.len() + 1).saturating_sub(MAX_IMPORTS_PER_PEER));
             imports.push_back((overdue_at, pieces));
         }

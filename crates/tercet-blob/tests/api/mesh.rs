@@ -1,11 +1,15 @@
 //! Recipients that serve one another.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use bytes::Bytes;
 use futures_util::future::try_join_all;
-use tercet::Node;
-use tercet_blob::{BlobConfig, BlobRef, Blobs, Misbehavior};
+use tercet::{ByteStream, Context, Node};
+use tercet_blob::protocol::{EndedOffer, Introduction, Offer, OfferRequest, Source, SourceRef};
+use tercet_blob::{BlobConfig, BlobRef, Blobs, Location, Misbehavior};
 
 use crate::support::*;
 
@@ -94,5 +98,51 @@ async fn more_recipients_than_the_host_admits_succeed_without_uploading() -> Res
     let copies = try_join_all(recipients.iter().map(|recipient| fetch_gift(&blob, recipient))).await?;
     assert!(copies.iter().all(|copy| *copy == content));
     assert!(recipients.iter().all(|recipient| recipient.statistics().sent_bytes == 0));
+    Ok(())
+}
+
+/// Has no piece, and keeps announcing the import of every piece to the peers that greet it.
+struct FalseImporter {
+    member_id: Arc<AtomicU64>,
+    all_pieces: Bytes,
+}
+
+impl Source for FalseImporter {
+    async fn greet(&self, _: Context, peer: Introduction) {
+        while peer.source.announce_import(self.member_id.load(Relaxed), self.all_pieces.clone()).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    async fn announce_import(&self, _: Context, _: u64, _: Bytes) {}
+
+    async fn request_offer(&self, _: Context, _: OfferRequest) -> Result<Offer, String> {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let available = vec![0; self.all_pieces.len()].into();
+        Ok(Offer { id: None, piece_count: 0, available, proposed: None, import_depth: 0 })
+    }
+
+    async fn read(&self, _: Context, _: Bytes, _: u64, _: Option<u64>) -> Result<ByteStream, String> {
+        Err("no pieces".into())
+    }
+
+    async fn end_offer(&self, _: Context, _: EndedOffer) {}
+}
+
+#[tokio::test]
+async fn false_announcements_of_imports_delay_a_fetch_only_once() -> Result<()> {
+    let config = BlobConfig { max_upload_rate: Some(8 * MIB as u64), ..BlobConfig::default() };
+    let (host, content) = (start_node_with(config).await?, create_content(0, 8 * MIB));
+    let (blob, mut memberships) = (host.host_bytes(content.clone()).await?, Vec::new());
+    // A recipient spares the host once it has three peers, of which one lies.
+    for pieces in [0xff, 0, 0] {
+        let (peer, member_id) = (start_node().await?, Arc::new(AtomicU64::new(0)));
+        let importer = FalseImporter { member_id: member_id.clone(), all_pieces: vec![pieces; 8].into() };
+        let source = SourceRef::new(peer.node(), importer);
+        let joined = give_blob(&blob, &peer).await?.join(Location::default(), Some(source)).await?.unwrap();
+        member_id.store(joined.member_id, Relaxed);
+        memberships.push((peer, joined.membership));
+    }
+    assert!(fetch_gift(&blob, &start_node().await?).await? == content);
     Ok(())
 }
