@@ -3,7 +3,6 @@
 //! The endpoint drops a chunk under the lock once it is acknowledged. A chunk from [`Bytes::from_owner`] would then run
 //! the application's code, which may block or use the node.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::OnceLock;
 
 use bytes::Bytes;
@@ -14,7 +13,7 @@ use crate::driver::Executor;
 /// Copying a smaller chunk is cheaper than sending it to a task.
 const MIN_WRAPPED_BYTES: usize = 16 * 1024;
 
-/// Starts a task that drops one partition's chunks, once the first chunk needs it.
+/// Starts a task that receives one partition's chunks, once the first chunk needs it.
 #[derive(Default)]
 pub(crate) struct ChunkReleaser(OnceLock<UnboundedSender<Bytes>>);
 
@@ -30,9 +29,11 @@ impl ChunkReleaser {
         }
         let sender = self.0.get_or_init(|| {
             let (sender, mut receiver) = mpsc::unbounded_channel::<Bytes>();
+            let spawner = runtime.clone();
             runtime.spawn(async move {
                 while let Some(chunk) = receiver.recv().await {
-                    _ = catch_unwind(AssertUnwindSafe(|| drop(chunk)));
+                    // A destructor that blocks or panics must not keep the chunks of other streams.
+                    spawner.spawn(async move { drop(chunk) });
                 }
             });
             sender

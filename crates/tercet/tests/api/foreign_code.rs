@@ -5,7 +5,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
@@ -257,5 +257,38 @@ async fn calls_start_while_every_driver_is_replaced() -> Result<()> {
     wait_until(|| blocking_waker.0.load(SeqCst) >= 5).await;
     host.blocker.as_reference().describe().await?;
     assert!(blocking_waker.0.load(SeqCst) < CALL_COUNT, "the call has waited for the end of the replacements");
+    Ok(())
+}
+
+/// Counts its drop as soon as that starts, and then blocks until a second owner has done so, or the test has failed.
+struct BlockingOwner {
+    content: Bytes,
+    drop_count: Arc<AtomicUsize>,
+}
+
+impl AsRef<[u8]> for BlockingOwner {
+    fn as_ref(&self) -> &[u8] {
+        &self.content
+    }
+}
+
+impl Drop for BlockingOwner {
+    fn drop(&mut self) {
+        self.drop_count.fetch_add(1, SeqCst);
+        let start = Instant::now();
+        while self.drop_count.load(SeqCst) < 2 && start.elapsed() < 2 * TEST_TIMEOUT {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn blocked_destructor_of_a_chunk_does_not_delay_those_of_other_streams() -> Result<()> {
+    let ((_client, host), drop_count) = (start_pair().await, Arc::new(AtomicUsize::new(0)));
+    for count in 1..=2 {
+        let owner = BlockingOwner { content: generate_bytes(100_000), drop_count: drop_count.clone() };
+        host.service.upload(Bytes::from_owner(owner).into()).await?.unwrap();
+        wait_until(|| drop_count.load(SeqCst) == count).await;
+    }
     Ok(())
 }

@@ -11,7 +11,7 @@ use tercet::{
 use tokio::sync::Semaphore;
 
 /// Detects a hang. It is far longer than any test needs.
-const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[tercet::interface]
 pub trait Service {
