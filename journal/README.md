@@ -195,6 +195,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | Entry | Symptom |
 |---|---|
 | [directed-cases-of-python-and-the-command](bugs/blobs/directed-cases-of-python-and-the-command.md) | Directed cases of blobs in Python and the command |
+| [false-announcements](bugs/blobs/false-announcements.md) | One peer's false announcements stop the fetches of its neighbors |
 | [first-review](bugs/blobs/first-review.md) | A save committed another fetch's file, and a hash gave access to an interrupted upload |
 
 ### call-state
@@ -338,6 +339,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | Entry | Symptom |
 |---|---|
 | [appended-file](bugs/file-streams/appended-file.md) | The stream of a file that was only appended to failed |
+| [blocked-chunk-destructor](bugs/file-streams/blocked-chunk-destructor.md) | One blocked destructor keeps the chunks of all streams |
 | [changed-file](bugs/file-streams/changed-file.md) | A truncated file ended its stream cleanly |
 | [dropped-pipe-reader](bugs/file-streams/dropped-pipe-reader.md) | A dropped stream of a pipe took bytes of the next one |
 | [dropped-save](bugs/file-streams/dropped-save.md) | A dropped `save` replaced a later file |
@@ -407,6 +409,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [arguments-behind-results](bugs/payload-memory/arguments-behind-results.md) | On a full node, large arguments waited for as long as results kept arriving |
 | [copied-containers](bugs/payload-memory/copied-containers.md) | The copies of containers in Python results had no limit |
+| [cycles-between-pools](bugs/payload-memory/cycles-between-pools.md) | Queued calls hold the memory that their predecessors need |
 | [dead-uploaders](bugs/payload-memory/dead-uploaders.md) | Peers that stopped during their large calls stalled every other large call |
 | [detached-call-behind-results](bugs/payload-memory/detached-call-behind-results.md) | A killed caller's detached call never ran behind large results |
 | [gift-behind-results](bugs/payload-memory/gift-behind-results.md) | A gift waited for its giver's Python results |
@@ -422,6 +425,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [queued-result-of-dead-host](bugs/payload-memory/queued-result-of-dead-host.md) | A call whose result waited behind another from a dead host timed out late |
 | [reply-memory](bugs/payload-memory/reply-memory.md) | Results with a reference escaped their session's limit |
 | [result-memory](bugs/payload-memory/result-memory.md) | Python results were copied beyond their session's share of memory |
+| [silent-peer-of-previous-release](bugs/payload-memory/silent-peer-of-previous-release.md) | A silent peer of 0.3.0 keeps the memory of its payloads |
 | [slow-caller-lock](bugs/payload-memory/slow-caller-lock.md) | One slow caller stalled every caller of an object with a lock |
 | [suspect-callers-queue](bugs/payload-memory/suspect-callers-queue.md) | A caller that paused for 3 s lost the results of all its queued calls |
 | [writable-wakeup](bugs/payload-memory/writable-wakeup.md) | `writable()` missed its wake-up |
@@ -609,6 +613,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [command-small-timeouts](bugs/timeouts/command-small-timeouts.md) | `--then` timed out beside a flowing upload, `--recipient` printed an expired certificate, and `ping` failed for a live host |
 | [delayed-lazy-gift](bugs/timeouts/delayed-lazy-gift.md) | A delayed lazy gift expired, and a pipelined one was not lazy |
 | [detached-behind-upload](bugs/timeouts/detached-behind-upload.md) | A detached call was discarded while the call ahead was within its deadline |
+| [detached-call-behind-reported-progress](bugs/timeouts/detached-call-behind-reported-progress.md) | A detached call is lost behind a handler that reports progress |
 | [detached-call-starts-cancelled](bugs/timeouts/detached-call-starts-cancelled.md) | A detached call started with a cancelled `Context` |
 | [early-deadline](bugs/timeouts/early-deadline.md) | A handler saw an earlier deadline than its caller set |
 | [early-expiry](bugs/timeouts/early-expiry.md) | A host expired calls up to 270 ms before their deadlines |

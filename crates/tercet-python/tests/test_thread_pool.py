@@ -455,7 +455,21 @@ def test_objects_of_a_closed_loop_are_dropped_in_its_thread() -> None:
     assert threads == [threading.current_thread()]
 
 
-@pytest.mark.parametrize("trigger", ["shutdown", "release_then_shutdown", "release"])
+@pytest.mark.parametrize(
+    "trigger",
+    [
+        "shutdown",
+        "release_then_shutdown",
+        "release",
+        pytest.param(
+            "shutdown_in_another_thread",
+            marks=[
+                pytest.mark.xfail(strict=True, raises=AssertionError, reason="K196"),
+                pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning"),
+            ],
+        ),
+    ],
+)
 @pytest.mark.parametrize("is_main_thread", [True, False])
 def test_finalizer_can_commit_to_sqlite_after_its_loop_has_closed(
     tmp_path: Path, trigger: str, is_main_thread: bool
@@ -483,8 +497,11 @@ def test_finalizer_can_commit_to_sqlite_after_its_loop_has_closed(
 
     def run_program() -> None:
         asyncio.run(host_journal())
-        if trigger != "shutdown":
+        if trigger.startswith("release"):
             references.clear()
+        if trigger == "shutdown_in_another_thread":
+            with concurrent.futures.ThreadPoolExecutor(1) as other_executor:
+                other_executor.submit(lambda: node.shutdown().wait()).result()
         deadline = time.monotonic() + 30
         while trigger == "release" and not read_entries():
             assert time.monotonic() < deadline

@@ -99,3 +99,6 @@ Of 40,000 further seeds, none broke a pool's bound or a safety check. Four with 
 detached one whose arguments waited for memory for their whole retention, and ended with an error that names the limit. The earlier design had the same
 wait, which no seed reached. It is K156, and the check now allows that retention to calls with this error, and to no others. Admitting such arguments
 regardless would let each session exceed the limit by a message; refusing the calls behind them is untried.
+
+That diagnosis was incomplete, and the bound has been restored: see [the two cycles](../../bugs/payload-memory/cycles-between-pools.md). K155 has
+[become narrower](../../bugs/payload-memory/silent-peer-of-previous-release.md) too.

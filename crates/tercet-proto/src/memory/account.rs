@@ -140,6 +140,14 @@ impl MemoryAccount {
         }
     }
 
+    /// Changes the part of `IncomingCalls` that one reference's calls hold behind a payload from `before` to `after` bytes.
+    #[inline]
+    pub fn update_blocked_bytes(&self, before: usize, after: usize) {
+        if before != after {
+            self.quota.root().pools.update_blocked_bytes(before, after);
+        }
+    }
+
     /// Whether any session of the node is in the queue of a pool.
     pub fn has_node_waiters(&self) -> bool {
         self.quota.root().pools.has_waiters()

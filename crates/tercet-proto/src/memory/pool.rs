@@ -41,6 +41,8 @@ pub(crate) enum Pool {
 pub(super) struct Pools {
     max_bytes: usize,
     usage: [AtomicUsize; 3],
+    /// The part of the arguments that waits behind payloads which have not arrived.
+    blocked_bytes: AtomicUsize,
     queues: Mutex<[WaitQueue; 3]>,
     waiter_count: AtomicUsize,
     /// Bytes were released, or a queue has changed, since the last [`Quota::select_waiters`].
@@ -89,8 +91,8 @@ impl Pool {
 
 impl Pools {
     pub fn new(config: &Config) -> Self {
-        let (usage, queues, waiter_count, is_wake_due) = Default::default();
-        Self { max_bytes: config.max_buffered_bytes, usage, queues, waiter_count, is_wake_due }
+        let (usage, blocked_bytes, queues, waiter_count, is_wake_due) = Default::default();
+        Self { max_bytes: config.max_buffered_bytes, usage, blocked_bytes, queues, waiter_count, is_wake_due }
     }
 
     pub fn usage(&self, pool: Pool) -> usize {
@@ -99,6 +101,11 @@ impl Pools {
 
     pub fn update_usage(&self, pool: Pool, before: usize, after: usize) {
         self.usage[pool as usize].fetch_add(after.wrapping_sub(before), Relaxed);
+    }
+
+    pub fn update_blocked_bytes(&self, before: usize, after: usize) {
+        self.blocked_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+        self.record_release();
     }
 
     pub fn has_waiters(&self) -> bool {
@@ -123,9 +130,16 @@ impl Pools {
         self.max_bytes / 64 * part_count
     }
 
-    fn fits_minimum(&self, pool: Pool, byte_count: usize) -> bool {
-        self.usage(pool) + byte_count.min(self.compute_bytes(MESSAGE_PARTS)) <= self.compute_bytes(MINIMUM_PARTS)
+    fn fits_minimum(&self, used_bytes: usize, byte_count: usize) -> bool {
+        used_bytes + byte_count.min(self.compute_bytes(MESSAGE_PARTS)) <= self.compute_bytes(MINIMUM_PARTS)
             && byte_count <= self.compute_capacity()
+    }
+
+    /// The calls behind a payload keep their memory until it has arrived, so they must not use up its minimum.
+    fn fits_beside_blocked_calls(&self, byte_count: usize) -> bool {
+        let used_bytes = self.usage(Pool::Arguments);
+        self.fits_minimum(used_bytes.saturating_sub(self.blocked_bytes.load(Relaxed)), byte_count)
+            && used_bytes + byte_count <= self.max_bytes
     }
 
     fn lock_queues(&self) -> MutexGuard<'_, [WaitQueue; 3]> {
@@ -159,7 +173,7 @@ impl Quota {
         let pools = &self.root().pools;
         for (pool, queue) in Pool::ALL.into_iter().zip(pools.lock_queues().iter()) {
             if let Some((_, entry)) = queue.entries.first_key_value()
-                && entry.quota.check_pool(Some(pool), entry.demand).is_ok()
+                && entry.quota.admits_waiter(pool, entry.demand)
                 && !(entry.is_woken || self.is_wake_due())
             {
                 return Err(format!("the first waiter of the pool {pool:?} fits, but was not woken"));
@@ -170,6 +184,10 @@ impl Quota {
 
     pub fn count_pool_bytes(&self, pool: Pool) -> usize {
         self.root().pools.usage(pool)
+    }
+
+    pub fn count_blocked_bytes(&self) -> usize {
+        self.root().pools.blocked_bytes.load(Relaxed)
     }
 
     pub(super) fn compute_guarantee(&self) -> usize {
@@ -185,10 +203,19 @@ impl Quota {
     /// holds, so the largest holder is refused first.
     pub(super) fn check_pool(&self, pool: Option<Pool>, demand: Demand) -> Result<(), LimitError> {
         let pools = &self.root().pools;
-        if pool.is_some_and(|pool| pools.fits_minimum(pool, demand.byte_count)) {
+        if pool.is_some_and(|pool| pools.fits_minimum(pools.usage(pool), demand.byte_count)) {
             return Ok(());
         }
         self.check(Resource::Bytes, demand.count_bytes().saturating_add(pools.compute_bytes(RESERVE_PARTS)))
+    }
+
+    /// Like [`Self::check_pool`], for a demand that can wait.
+    fn admits_waiter(&self, pool: Pool, demand: Demand) -> bool {
+        self.check_pool(Some(pool), demand).is_ok()
+            || (pool == Pool::Arguments
+                && self.root().pools.fits_beside_blocked_calls(demand.byte_count)
+                // An admitted call can be blocked in turn.
+                && self.check_node(Resource::Bytes).is_ok())
     }
 
     /// Calls `charge` if `pool` admits `demand` and no waiter precedes it. Otherwise `session` joins the queue, or stays in it.
@@ -202,7 +229,7 @@ impl Quota {
         let pools = &self.root().pools;
         let mut queues = pools.lock_queues();
         let queue = &mut queues[pool as usize];
-        if queue.entries.is_empty() && self.check_pool(Some(pool), demand).is_ok() {
+        if queue.entries.is_empty() && self.admits_waiter(pool, demand) {
             charge();
             return Ok(());
         }
@@ -261,7 +288,7 @@ impl WaitQueue {
     fn select_entry(&mut self, pool: Pool) -> Option<(u64, u64)> {
         loop {
             let (&(rank, id), entry) = self.entries.first_key_value()?;
-            if entry.quota.check_pool(Some(pool), entry.demand).is_ok() {
+            if entry.quota.admits_waiter(pool, entry.demand) {
                 return Some((rank, id));
             }
             let pools = &entry.quota.root().pools;

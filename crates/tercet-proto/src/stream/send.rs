@@ -38,6 +38,8 @@ pub(super) struct Senders {
     writable_payloads: BTreeSet<ChannelId>,
     /// The payloads whose last byte was written since the last advance of the session.
     pub written_payloads: Vec<ChannelId>,
+    /// The length of the payloads that are results.
+    pub result_bytes: usize,
     /// What the receiver has added to the initial credit.
     pub extra_credit: usize,
     /// Why the receiver lets blocked payloads wait.
@@ -85,6 +87,7 @@ impl Senders {
         let (limit, source) = ((!has_credit).then_some(0), Source::Payload(bytes));
         self.channels.insert(channel, Sender { expected_length, limit, source, ..Sender::default() });
         self.payloads.insert(channel, kind);
+        self.result_bytes += if kind == PayloadKind::Arguments { 0 } else { length };
         _ = context.link.update_sender().map(|sender| sender.mark_payload(channel));
         context.account.add(Category::SendStreams, length);
         if has_credit {
@@ -117,7 +120,9 @@ impl Senders {
     pub fn remove(&mut self, context: &mut StreamContext, channel: ChannelId) {
         let Some(sender) = self.channels.remove(channel) else { return };
         context.account.subtract(Category::SendStreams, sender.compute_usage().payloads);
-        self.payloads.remove(&channel);
+        if self.payloads.remove(&channel).is_some_and(|kind| kind != PayloadKind::Arguments) {
+            self.result_bytes -= sender.compute_usage().payloads;
+        }
         if let Some(link_channel) = self.reopened.remove(&channel) {
             context.link.close_channel(ChannelKey::Send(link_channel));
         }
@@ -268,7 +273,7 @@ impl Senders {
     pub fn find_excess_result(&self, context: &StreamContext) -> Option<(ChannelId, LimitError)> {
         context.link.is_unresponsive().then_some(())?;
         let (&channel, _) = self.payloads.iter().rfind(|(_, kind)| **kind == PayloadKind::Result)?;
-        let (total, limit) = (self.usage().payloads, context.link.config().max_buffered_bytes_per_peer);
+        let (total, limit) = (self.result_bytes, context.link.config().max_buffered_bytes_per_peer);
         let is_excess =
             context.link.is_suspect() && total - self.channels.get(channel)?.compute_usage().payloads >= limit;
         let result = if is_excess { Limit::BufferedBytesPerPeer.check(total, limit) } else { Ok(()) };

@@ -202,6 +202,13 @@ impl<T: 'static> Streams<T> {
             channels.progress.record_consumption(key, context.link.now());
         }
     }
+
+    /// A retained incoming payload that its sender cannot repeat keeps its memory until that sender's port is closed.
+    pub fn set_retained(&mut self, context: &mut StreamContext, id: StreamId, is_retained: bool) {
+        if let Some((channels, Recv(channel))) = self.find(context, id) {
+            channels.recv.set_retained(channel, is_retained);
+        }
+    }
 }
 
 /// The session's view of its channels.
@@ -258,9 +265,9 @@ impl<T: 'static> Streams<T> {
         self.channels.as_ref().map_or(0, |channels| channels.send.usage().stream_count)
     }
 
-    /// Returns the size of the outgoing payloads that the peer does not have yet.
-    pub fn payload_bytes(&self) -> usize {
-        self.channels.as_ref().map_or(0, |channels| channels.send.usage().payloads)
+    /// Returns the size of the large results that the peer does not have yet.
+    pub fn count_result_bytes(&self) -> usize {
+        self.channels.as_ref().map_or(0, |channels| channels.send.result_bytes)
     }
 
     /// Returns the memory of the incoming arguments and results that are not complete yet.

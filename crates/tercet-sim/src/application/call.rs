@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use tercet_check::{Event, Outcome, ReferenceId};
-use tercet_proto::{
-    CallError, CallId, IncomingMessage, Limit, OutgoingCall, Prerequisite, ReferenceError, RejectReason,
-};
+use tercet_proto::{CallError, CallId, IncomingMessage, OutgoingCall, Prerequisite, RejectReason};
 
 use super::message::{Role, create_message, find_description, record_large_payload};
 use super::reference::Origin;
@@ -64,13 +62,7 @@ impl Application {
     pub(super) fn end_call(&mut self, world: &mut World, id: CallId, result: Result<IncomingMessage, CallError>) {
         let call = self.calls.remove(&id).expect("a call ends once");
         let detached_deadline = self.detached_calls.remove(&call);
-        // K156: a call can wait behind a detached one whose arguments get no memory, for all of that one's retention.
-        let is_behind_memory_wait = matches!(
-            &result,
-            Err(CallError::NotExecuted(RejectReason::BrokenReference(ReferenceError::Limit(error))))
-                if error.limit == Limit::BufferedBytes
-        );
-        assert_bounded_stall(world, self.node, call, detached_deadline.is_some() || is_behind_memory_wait);
+        assert_bounded_stall(world, self.node, call, detached_deadline.is_some());
         if let Err(CallError::NotExecuted(RejectReason::Throttled { .. })) = result {
             let was_refused = world.ledger.overloading_callers.contains(&self.node);
             assert!(was_refused, "{call} is throttled, but no call of its node was refused as `Overloaded`");
@@ -305,7 +297,7 @@ fn compute_preemption(world: &World) -> Duration {
 /// A transfer postpones its call's timeout, so the history checker cannot bound such a call. This counts from the last
 /// progress on the reference. That of a large payload is invisible, but it stops and resumes only around faults,
 /// or when a replay delivers one of its packets through a partition.
-fn assert_bounded_stall(world: &World, caller: usize, call: tercet_check::CallId, is_retained: bool) {
+fn assert_bounded_stall(world: &World, caller: usize, call: tercet_check::CallId, is_detached: bool) {
     let (now, scenario) = (world.timeline.now, &world.scenario);
     let has_large_payload = world.ledger.large_payload_references.contains(&call.reference);
     let crossings =
@@ -314,7 +306,7 @@ fn assert_bounded_stall(world: &World, caller: usize, call: tercet_check::CallId
         world.ledger.fault_times.iter().copied().chain(crossings.map(|&(time, _)| time)).filter(|&time| time <= now);
     let stall = now - fault_times.fold(world.ledger.progress_times[&call.reference], Duration::max);
     // Nobody awaits a detached call, so it is kept for as long as its session can recover.
-    let retention = if is_retained { scenario.timeouts().lease_duration } else { Duration::ZERO };
+    let retention = if is_detached { scenario.timeouts().lease_duration } else { Duration::ZERO };
     let bound = scenario.scale_to_slowest_clock(scenario.timeouts().call_timeout + retention + MAX_PAYLOAD_DURATION);
     assert!(stall <= bound, "{call} ended after {stall:?} without progress; its bound is {bound:?}");
 }

@@ -3,6 +3,7 @@
 use super::{Partition, Task};
 use crate::Features;
 use crate::memory::{Category, GRANULE_BYTES, Pool};
+use crate::rpc::compare_counts;
 
 impl Partition {
     /// Wakes the sessions of any partition for which memory has become free.
@@ -17,9 +18,10 @@ impl Partition {
     ///
     /// The first two granules of a session are exempt, and so is a peer that cannot repeat a payload on its initial credit.
     pub fn audit_pools(&mut self) -> Result<(), String> {
-        let (mut held_bytes, mut limited_bytes) = ([0; 2], [0; 2]);
+        let (mut held_bytes, mut limited_bytes, mut blocked_bytes) = ([0; 2], [0; 2], 0);
         for key in self.sessions.list_keys() {
             self.with_session(key, |session| {
+                blocked_bytes += session.exports.count_blocked_bytes();
                 let context = &session.context;
                 let [arguments, results] = context.streams.count_partial_bytes();
                 let call_bytes = context.peer.account.get(Category::IncomingCalls) / GRANULE_BYTES * GRANULE_BYTES;
@@ -40,6 +42,9 @@ impl Partition {
             if counted < held || (counted > held && self.tables.outbox.partition_count == 1) {
                 return Err(format!("the pool {pool:?} counts {counted} bytes, but its sessions hold {held}"));
             }
+        }
+        if self.tables.outbox.partition_count == 1 {
+            compare_counts("blocked_bytes", quota.count_blocked_bytes(), blocked_bytes)?;
         }
         quota.audit_queues()
     }

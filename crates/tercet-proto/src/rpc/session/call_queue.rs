@@ -96,6 +96,9 @@ impl QueuedCall {
     #[inline]
     pub fn update_channels(&self, context: &mut Context) {
         self.call.suspend_stream_timeouts(context, true);
+        if let Some((id, _)) = self.missing_payload {
+            context.with_streams(|streams, context| streams.set_retained(context, id, self.call.terms.is_detached()));
+        }
     }
 
     /// Restarts the timeout at the latest packet of `link`. It restarts no further if that packet is older than it.
@@ -144,6 +147,8 @@ pub(in crate::rpc) struct Calls {
     pub charged_bytes: usize,
     /// The part of `charged_bytes` that has not arrived.
     pub missing_bytes: usize,
+    /// The part that running calls have.
+    running_bytes: usize,
 }
 
 impl Empty for Calls {
@@ -159,6 +164,7 @@ impl Empty for Calls {
         stream_progress_at: Time::ZERO,
         charged_bytes: 0,
         missing_bytes: 0,
+        running_bytes: 0,
     };
 }
 
@@ -166,6 +172,13 @@ impl CallQueue {
     /// Returns the position of the first call that has not arrived whole.
     pub fn first_incomplete(&self) -> Position {
         self.calls.incomplete.first().copied().unwrap_or(self.next_position)
+    }
+
+    /// Returns the memory of the queued calls if none of them can start before a payload has arrived.
+    #[inline]
+    pub fn count_blocked_bytes(&self) -> usize {
+        let is_blocked = self.missing_bytes > 0 && self.queued[0].missing_payload.is_some();
+        if is_blocked { self.charged_bytes - self.missing_bytes - self.running_bytes } else { 0 }
     }
 
     pub fn first_unstarted(&self) -> Position {
@@ -255,6 +268,7 @@ impl CallQueue {
             IncomingCall { method: take(&mut call.method), attachments: call.attachments.take(), schedule, ..*call };
         self.last_started = call.position;
         self.forget_prerequisites(call.position, &prerequisites);
+        self.calls.running_bytes += call.charge;
         self.calls.running.push_back(call);
         self.calls.queued.pop_front();
         (self.calls.is_blocked, self.calls.is_starting) = (true, true);
@@ -290,6 +304,7 @@ impl CallQueue {
         self.mark_started(position, false);
         let call = self.find_running_index(position).and_then(|index| self.calls.running.remove(index))?;
         self.calls.charged_bytes -= call.charge;
+        self.calls.running_bytes -= call.charge;
         Some(call)
     }
 

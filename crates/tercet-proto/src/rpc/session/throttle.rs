@@ -352,8 +352,10 @@ pub(super) fn check_reply_memory(context: &Context, multiple: usize) -> Result<(
     context.peer.account.check_pool(Pool::Outgoing, 0)
 }
 
+/// Leaves out this node's own large arguments. They can wait for memory that the peer's queued calls hold, and so those of two
+/// nodes would stop each other's calls.
 #[inline]
 fn count_reply_bytes(context: &Context) -> usize {
     // The buffer of the message channel takes up to twice its unacknowledged bytes.
-    2 * context.link.count_message_bytes() + context.streams.payload_bytes()
+    2 * context.link.count_message_bytes() + context.streams.count_result_bytes()
 }

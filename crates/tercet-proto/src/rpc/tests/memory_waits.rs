@@ -217,25 +217,136 @@ fn serve_a_healthy_caller_beside_the_detached_call_of_a_silent_one() {
     serve_a_healthy_caller_beside_a_silent_one(Features::empty());
 }
 
+#[test]
+fn receive_large_arguments_before_the_calls_behind_them_take_the_memory() {
+    for (length, later_count) in [(5 * MIB, 50), (5 * MIB, 80), (4 * MIB, 60)] {
+        let (mut network, reference, mut other_account) = create_network();
+        other_account.set(Category::SendStreams, 7 * MIB - length + 4 * KIB);
+        other_account.set(Category::IncomingCalls, 256 * KIB);
+        network.start_call(reference, create_call(vec![0; length]));
+        let ids =
+            Vec::from_iter((0..later_count).map(|_| network.start_call(reference, create_call(vec![0; 30 * KIB]))));
+        network.run_for(SECOND);
+        assert!(network.requests[HOST].is_empty());
+        let accepted_count = ids.iter().filter(|&&id| network.find_outcome(id).is_none()).count();
+        assert!(accepted_count >= 30, "accepted_count={accepted_count}");
+        drop(other_account);
+        network.run_for(10 * SECOND);
+        assert!(get_host_usage(&network) <= MAX_BYTES);
+        assert_eq!(network.answer_requests(HOST).len(), 1 + accepted_count, "the later calls hold the memory");
+    }
+}
+
 /// K156.
 #[test]
 #[should_panic(expected = "the later calls hold the memory")]
-fn receive_large_arguments_before_the_calls_behind_them_take_the_memory() {
-    let (mut network, reference, mut other_account) = create_network();
-    other_account.set(Category::IncomingCalls, 3 * MIB);
-    network.start_call(reference, create_call(vec![0; 5 * MIB]));
-    (0..50).for_each(|_| _ = network.start_call(reference, create_call(vec![0; 30 * KIB])));
+fn receive_arguments_that_exceed_the_limit_beside_the_calls_behind_them() {
+    let host_config = Config { max_buffered_bytes: 4 * MIB, ..Config::default() };
+    let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
+    let reference = network.obtain_reference(CALLER, HOST);
+    let mut other_account = MemoryAccount::new(&network.endpoints[HOST].0.tables.node.quota);
+    other_account.set(Category::IncomingCalls, MIB);
+    network.start_call(reference, create_call(vec![0; 3328 * KIB]));
+    (0..35).for_each(|_| _ = network.start_call(reference, create_call(vec![0; 30 * KIB])));
     network.run_for(SECOND);
     drop(other_account);
     network.run_for(10 * SECOND);
     assert!(!network.requests[HOST].is_empty(), "the later calls hold the memory");
 }
 
+#[test]
+fn ignore_a_preempt_of_no_payload_and_close_the_session_of_a_needless_reopen() {
+    let (mut network, reference, mut other_account) = create_network();
+    network.start_call(reference, OutgoingCall::default());
+    let session = network.answer_requests(HOST)[0].id.session;
+    for channel in [0, 1, 2, u64::MAX].map(ChannelId) {
+        network.send_frame(HOST, session, &StreamFrame::Preempt(channel));
+    }
+    network.run_for(SECOND);
+    network.start_call(reference, create_call(create_arguments()));
+    network.run_until(|network| !network.requests[HOST].is_empty());
+    assert!(network.answer_requests(HOST)[0].message.payload == create_arguments());
+    // The caller answers with a `Reopen` of a payload that the host has not preempted.
+    other_account.set(Category::IncomingCalls, MAX_BYTES);
+    network.run_for(10 * SECOND);
+    let id = network.start_call(reference, create_call(create_arguments()));
+    network.run_for(SECOND);
+    network.send_frame(HOST, session, &StreamFrame::Preempt(ChannelId(2)));
+    network.run_for(SECOND);
+    assert!(format!("{:?}", network.find_outcome(id)).contains("ProtocolViolation"));
+    drop(other_account);
+    assert_eq!([CALLER, HOST].map(|index| network.endpoints[index].statistics().buffered_bytes), [0, 0]);
+}
+
+#[test]
+fn start_calls_while_the_large_arguments_of_two_nodes_wait_for_each_other() {
+    let mut network = Network::new(&Config { max_buffered_bytes: MAX_BYTES, ..Config::default() });
+    let host_reference = network.obtain_reference(CALLER, HOST);
+    let (_, callback) = network.endpoints[CALLER].create_object(Default::default());
+    network.start_call(host_reference, create_gift_call(callback.into()));
+    let caller_reference = network.answer_requests(HOST)[0].message.references[0];
+    network.run_for(SECOND);
+    for (holder, reference) in [(CALLER, host_reference), (HOST, caller_reference)] {
+        for length in [30 * KIB; 8].into_iter().chain([4 * MIB]) {
+            network.endpoints[holder].reference(reference).start_call(create_call(vec![0; length])).unwrap();
+        }
+    }
+    let mut counts = [0; 2];
+    for _ in 0..10 {
+        counts = [counts[0] + network.answer_requests(CALLER).len(), counts[1] + network.answer_requests(HOST).len()];
+    }
+    assert_eq!(counts, [9; 2]);
+}
+
 /// K155.
 #[test]
 #[should_panic(expected = "the silent caller keeps the memory")]
-fn serve_a_healthy_caller_beside_a_silent_one_without_preemption() {
+fn serve_a_healthy_caller_beside_the_detached_call_of_a_silent_one_without_preemption() {
     serve_a_healthy_caller_beside_a_silent_one(Features::PREEMPTION);
+}
+
+/// Cuts off a caller without preemption during its transfer, while a healthy caller waits for that memory.
+fn silence_caller_beside_waiter(is_detached: bool) -> (Network, CallId, MemoryAccount) {
+    let (mut network, reference, mut other_account) = create_network_without(Features::PREEMPTION);
+    let healthy_reference = network.obtain_reference(CALLEE, HOST);
+    let id = start_transfer(&mut network, reference, is_detached);
+    network.isolated = Some(CALLER);
+    other_account.set(Category::IncomingCalls, MAX_BYTES / 8 * 7 - ARGUMENT_BYTES / 2 * 3);
+    network.endpoints[CALLEE].reference(healthy_reference).start_call(create_call(create_arguments())).unwrap();
+    network.run_for(6 * SECOND);
+    (network, id, other_account)
+}
+
+#[test]
+fn free_the_unfilled_memory_of_a_silent_caller_without_preemption_and_complete_its_call() {
+    let (mut network, _, _other_account) = silence_caller_beside_waiter(false);
+    assert_eq!(network.requests[HOST].len(), 1, "the silent caller keeps the memory");
+    network.isolated = None;
+    network.run_until(|network| network.requests[HOST].len() == 2);
+    assert!(network.requests[HOST][1].message.payload == create_arguments());
+    assert!(get_host_usage(&network) <= MAX_BYTES);
+}
+
+#[test]
+fn refuse_only_the_awaited_call_of_a_caller_without_preemption_that_returns_to_a_full_node() {
+    for is_detached in [false, true] {
+        let (mut network, id, mut other_account) = silence_caller_beside_waiter(is_detached);
+        other_account.set(Category::IncomingCalls, MAX_BYTES);
+        network.isolated = None;
+        network.run_for(10 * SECOND);
+        let outcome = format!("{:?}", network.find_outcome(id));
+        assert!(is_detached || (outcome.contains("NotExecuted") && outcome.contains("BufferedBytes")), "{outcome}");
+        let caller_id = network.endpoints[CALLER].0.tables.node.id;
+        assert_eq!(network.requests[HOST].iter().any(|request| request.caller == caller_id), is_detached);
+    }
+}
+
+#[test]
+fn free_the_unfilled_memory_of_a_detached_call_without_preemption_once_its_callers_port_is_closed() {
+    let (mut network, _, _other_account) = silence_caller_beside_waiter(true);
+    network.rejected = Some(CALLER);
+    network.run_for(15 * SECOND);
+    assert_eq!(network.requests[HOST].len(), 1, "the dead caller keeps the memory");
 }
 
 #[test]

@@ -30,6 +30,10 @@ pub(super) struct Payload {
     state: PayloadState,
     /// The link's channel for its bytes. Frames always name its first one.
     link_channel: ChannelId,
+    /// Its sender cannot repeat it and has fallen silent, so it keeps its credit, but has memory only for `bytes`.
+    is_shrunk: bool,
+    /// It is a detached call's, which a refusal would lose.
+    is_retained: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -82,11 +86,12 @@ struct MemoryWait {
 
 impl Payload {
     pub fn new(channel: ChannelId, kind: PayloadKind, length: usize) -> Self {
-        Self { bytes: Vec::new(), length, kind, state: PayloadState::Announced, link_channel: channel }
+        let (bytes, state) = (Vec::new(), PayloadState::Announced);
+        Self { bytes, length, kind, state, link_channel: channel, is_shrunk: false, is_retained: false }
     }
 
     pub fn compute_usage(&self) -> Usage {
-        let payloads = if self.has_memory() { self.length } else { 0 };
+        let payloads = if self.has_memory() && !self.is_shrunk { self.length } else { self.bytes.len() };
         let results = if self.kind == PayloadKind::Result { payloads } else { 0 };
         let uncredited_payloads = if self.state == PayloadState::Uncredited { self.length } else { 0 };
         Usage { payloads, results, uncredited_payloads, ..Usage::default() }
@@ -210,8 +215,11 @@ impl Receivers {
         self.payloads.stall_check_at = now + PROBE_INTERVAL;
         let is_needed = context.account.has_node_waiters()
             || (context.link.is_suspect() && context.account.check_retention().is_err());
-        if !is_needed || !can_preempt(context) {
+        if !is_needed {
             return;
+        }
+        if !can_preempt(context) {
+            return self.shrink_payloads(context);
         }
         // Without unused credit, a sender that answers waits for this node's link.
         let has_credit = |receiver: &Receiver| receiver.payload.is_some() && receiver.compute_usage().expected > 0;
@@ -220,6 +228,10 @@ impl Receivers {
             self.preempt_payloads(context, ChannelId::MESSAGES);
             self.payloads.stall_count += 1;
         }
+    }
+
+    pub fn set_retained(&mut self, channel: ChannelId, is_retained: bool) {
+        self.update_payload(channel, |payload| payload.is_retained = is_retained);
     }
 
     /// Ignores a payload that has started without credit.
@@ -274,6 +286,13 @@ impl Receivers {
                     return Ok(None);
                 }
                 Err(error) => return Ok(Some(StreamError::Broken(error.into()))),
+            }
+        } else if payload.is_shrunk {
+            // Its bytes cannot wait, so they may take what the pools leave free.
+            self.update_payload(channel, |payload| payload.is_shrunk = false);
+            self.update_account(context);
+            if let Err(error) = context.account.check_guarantee_or_limit() {
+                return Ok(Some(StreamError::Broken(error.into())));
             }
         }
         let is_complete = self.channels.update(channel, |receiver, _| {
@@ -396,6 +415,12 @@ impl Receivers {
         let is_exempt = !can_preempt(context)
             && uncredited + uncredited_payloads + length <= INITIAL_CREDIT_BYTES
             && (kind == PayloadKind::Result || context.account.check_guarantee_or_limit().is_ok());
+        // It would hold its memory behind the payload that waits.
+        if let Some(wait) = self.payloads.queues[kind as usize].wait.as_ref().filter(|wait| wait.waiter.is_some())
+            && can_preempt(context)
+        {
+            return Err(wait.limit);
+        }
         if !is_exempt {
             self.acquire_memory(context, (kind, length), uncredited_payloads, &mut None)?;
         }
@@ -417,6 +442,23 @@ impl Receivers {
             self.reset_payload(channel, PayloadState::Preempted);
             context.send_frame(StreamFrame::Preempt(channel));
             context.link.counters().payloads_preempted += 1;
+        }
+        self.update_account(context);
+    }
+
+    /// Frees what a suspect sender has not filled. That can lose its calls, so it happens only for a session that waits.
+    fn shrink_payloads(&mut self, context: &mut StreamContext) {
+        if !(context.link.is_suspect() && context.account.has_node_waiters()) {
+            return;
+        }
+        let is_port_closed = context.link.is_peer_port_closed();
+        for channel in self.channels.list_ids() {
+            self.update_payload(channel, |payload| {
+                if payload.state == PayloadState::Admitted && (is_port_closed || !payload.is_retained) {
+                    payload.bytes.shrink_to_fit();
+                    payload.is_shrunk = true;
+                }
+            });
         }
         self.update_account(context);
     }

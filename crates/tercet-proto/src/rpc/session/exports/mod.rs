@@ -158,6 +158,7 @@ impl Exports {
         let session_end = session_end.map(|last_expiry| (last_expiry, self.list_pipelined_calls(number)));
         let export = &mut **self.entries.get_mut(&number)?;
         let (before, was_delaying_gift) = (export.usage(), export.forks.has_confirmed());
+        let blocked_bytes = export.queue.count_blocked_bytes();
         if let Some((last_expiry, pipelined_calls)) = session_end {
             export.abandon(context, last_expiry, &pipelined_calls);
         }
@@ -165,6 +166,7 @@ impl Exports {
         let object = self.dormant.as_ref().and(export.object.as_ref()).map(Arc::downgrade);
         let is_alive = export.advance(context);
         self.usage = self.usage - before + if is_alive { export.usage() } else { Usage::default() };
+        context.peer.account.update_blocked_bytes(blocked_bytes, export.queue.count_blocked_bytes());
         if export.is_ready() && !std::mem::replace(&mut export.is_listed_as_ready, true) {
             match self.first_ready {
                 None => self.first_ready = Some(number),
@@ -178,6 +180,10 @@ impl Exports {
             self.remove_export(number, object);
         }
         Some(output)
+    }
+
+    pub fn count_blocked_bytes(&self) -> usize {
+        self.entries.values().map(|export| export.queue.count_blocked_bytes()).sum()
     }
 
     pub fn update_running_call<T>(
