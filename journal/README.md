@@ -179,7 +179,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [files](measurements/files.md) | Early writeback hides the final `fsync`, and an immutable file saves the second read, so both cases now approach the rate of a stream from memory to memory. That rate was 57 to 89% of plain AES-GCM on TCP. In the last series a save reached 1.4x the control in the median, and an immutable file 79%; earlier series were worse. |
 | [fleet-of-version-3](measurements/fleet-of-version-3.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [fleet-of-version-4](measurements/fleet-of-version-4.md) | A fleet shows extra round trips and full links, which loopback hides. |
-| [fleet-with-bytes](measurements/fleet-with-bytes.md) | Not measured yet. |
+| [fleet-with-bytes](measurements/fleet-with-bytes.md) | With real bytes, a job's p99 is a fifth of gRPC's and 1.4 times that of plain sockets. References survive the full `crash.toml`. A blob reaches 5,000 workers in 2.1 times one copy's time, over links that carry 1.1 copies; their machines' cores are the limit. |
 | [fleet](measurements/fleet.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [job-roofline](measurements/job-roofline.md) | A job needs one and a half round trips and four wake-ups. |
 | [known-causes](measurements/known-causes.md) | Stampedes no longer starve calls or drop a giver's replies, but a byte and a short stream still cost 2.3 to 2.6 times what they do on plain TCP, and a paced link now costs more CPU time and handoff latency than in 0.3.0. |
