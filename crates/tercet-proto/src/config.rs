@@ -116,9 +116,9 @@ define_config! {
     spare_key_count: usize = 32, in 0..=MIB;
     /// Largest receive window of a stream, which bounds its bytes per round trip. Default: 16 MiB.
     max_stream_window_bytes: usize = 16 * MIB, in 64 * KIB..=MAX_SIZE;
-    /// Rate of the node's network link in each direction, in Mbit/s. Concurrent transfers start at this rate, and never
-    /// exceed it; they still slow down behind a queue. Default: 0, with which the node finds the rate by filling the
-    /// link's queue briefly. Set it where that queue is short (`journal/decisions/streams/link-rate.md`).
+    /// Rate of the node's network link in each direction, in Mbit/s. Even a single transfer starts at this rate, and does not
+    /// exceed it; it still slows down behind a queue. Default: 0, with which the node finds the rate by filling the
+    /// link's queue briefly. Set it where that queue is short, or where calls share a slow link with long transfers (`journal/decisions/streams/link-rate.md`).
     link_mbit_per_s: u32 = 0, in 0..=10_000_000;
     /// Most unacknowledged bytes that a certificate carries to the host; 0 disables the wormhole.
     /// Default: 1,024.

@@ -21,6 +21,10 @@ pub(super) type SessionName = (u8, SessionKey);
 
 #[derive(Default)]
 pub(super) struct Contention {
+    /// Even one transfer needs grants, so that TCP does not fill the link's queue in front of calls. That halves the p99 of calls on
+    /// busy links, but doubles a byte's CPU time there, and needs a rate to start from. So only `link_mbit_per_s` turns it on
+    /// (`journal/measurements/gigabytes-tail.md`).
+    pub schedules_all: bool,
     /// The sessions that count longest, in ascending order of the time until which they do.
     sessions: [(Time, SessionName); MAX_UNSCHEDULED_SESSIONS + 1],
     /// When the latest sessions that peers have opened stop being new, in ascending order.
@@ -43,7 +47,8 @@ impl Contention {
 
     /// Returns until when transfers need grants.
     pub fn find_end(&self) -> Time {
-        let transfer_expiry = self.sessions[MAX_UNSCHEDULED_SESSIONS - MAX_UNSCHEDULED_TRANSFERS].0;
+        let unscheduled_count = if self.schedules_all { 0 } else { MAX_UNSCHEDULED_TRANSFERS };
+        let transfer_expiry = self.sessions[MAX_UNSCHEDULED_SESSIONS - unscheduled_count].0;
         self.sessions[0].0.max(self.new_sessions[0]).max(transfer_expiry.saturating_sub(MESSAGE_PERIOD))
     }
 }

@@ -226,10 +226,9 @@ impl TransferScheduler {
 /// The operations of the partition.
 impl TransferScheduler {
     pub(super) fn new(direction: Direction, link_mbit_per_s: u32) -> Self {
-        Self {
-            node: Arc::new(NodeState { pacer: Pacer::new(direction, link_mbit_per_s).into(), ..NodeState::default() }),
-            ..Self::default()
-        }
+        let mut pacer = Pacer::new(direction, link_mbit_per_s);
+        pacer.contention.schedules_all = link_mbit_per_s > 0;
+        Self { node: Arc::new(NodeState { pacer: pacer.into(), ..NodeState::default() }), ..Self::default() }
     }
 
     pub(super) fn create_partition(&self, partition_index: u8) -> Self {

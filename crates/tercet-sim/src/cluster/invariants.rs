@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use tercet::{ByteStream, Node};
+use tercet::{ByteStream, Config, Node};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::tests::{create_stream, run_simulation, start_nodes};
+use super::tests::{create_stream, run_simulation, start_configured_nodes, start_nodes};
 use super::{Network, Process};
 use crate::content::slice_content;
 use crate::random::Random;
@@ -191,6 +191,44 @@ fn create_link(mbit_per_s: u64, queue_ms: u32, foreign_delay_ms: [u32; 2]) -> Op
 fn create_fast_load() -> Load {
     let load = Load::new(8, create_link(100, 20, [0, 0]));
     Load { stream_count: 1, calls_per_second: 20, duration: Duration::from_secs(3), ..load }
+}
+
+/// The center sends one stream through a link of 100 Mbit/s with a queue of 20 ms, and calls another node meanwhile.
+fn assert_calls_pass_single_transfer(link_mbit_per_s: u32) {
+    let (load, mut config) = (Load::new(2, create_link(100, 20, [0, 0])), Config::default());
+    config.link_mbit_per_s = link_mbit_per_s;
+    run_simulation(async {
+        let (nodes, _) = start_configured_nodes(&load.plan, 3, &config).await;
+        let (byte_count, mut stores) = (Arc::<AtomicUsize>::default(), Vec::new());
+        for node in &nodes[RECIPIENT..] {
+            let uri = node.publish("store", &StoreRef::new(node, Host(byte_count.clone()))).unwrap();
+            stores.push(nodes[CENTER].connect::<StoreRef>(&uri).await.unwrap());
+        }
+        let (start, _upload) = (Instant::now(), stores[1].upload(create_stream(u64::MAX)));
+        let mut durations = Vec::new();
+        while start.elapsed() < Duration::from_secs(1) {
+            let called_at = Instant::now();
+            stores[0].append(Bytes::new()).await.unwrap();
+            durations.push(called_at.elapsed());
+            sleep(5 * MILLISECOND).await;
+        }
+        durations.sort();
+        let (median, byte_count) = (durations[durations.len() / 2], byte_count.load(Relaxed));
+        assert!(byte_count > 10_000_000, "byte_count={byte_count}");
+        assert!(median < 8 * MILLISECOND, "the transfer has delayed calls: median={median:?}");
+    });
+}
+
+/// K125.
+#[test]
+#[should_panic(expected = "the transfer has delayed calls")]
+fn calls_pass_a_single_transfer() {
+    assert_calls_pass_single_transfer(0);
+}
+
+#[test]
+fn calls_pass_a_single_transfer_on_a_link_whose_rate_is_configured() {
+    assert_calls_pass_single_transfer(100);
 }
 
 #[test]

@@ -62,13 +62,21 @@ pub fn run_simulation<T>(future: impl Future<Output = T>) -> T {
 
 /// Starts the first `node_count` nodes of `plan`, without its workload.
 pub async fn start_nodes(plan: &Plan, node_count: usize) -> (Vec<Node>, Vec<Arc<Process>>) {
+    start_configured_nodes(plan, node_count, &tercet::Config::default()).await
+}
+
+pub async fn start_configured_nodes(
+    plan: &Plan,
+    node_count: usize,
+    config: &tercet::Config,
+) -> (Vec<Node>, Vec<Arc<Process>>) {
     let network = Arc::new(Mutex::new(Network::new(plan)));
     let (mut nodes, mut processes) = (Vec::new(), Vec::new());
     for index in 0..node_count {
         let name = NodeName { identity: index as u32, incarnation: 0 };
         let process = Arc::new(Process::new(name, plan.nodes[index], network.clone(), Instant::now()));
         let builder = Node::builder().platform(process.clone()).key(NodeKey::from_bytes([index as u8; 32]));
-        nodes.push(builder.listen(to_address(index)).start().await.unwrap());
+        nodes.push(builder.config(config.clone()).listen(to_address(index)).start().await.unwrap());
         processes.push(process);
     }
     (nodes, processes)
