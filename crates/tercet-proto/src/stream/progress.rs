@@ -187,7 +187,10 @@ impl ProgressTracker {
     pub fn advance(&mut self, context: &mut StreamContext, has_waiters: bool) {
         let now = context.link.now();
         if context.link.is_suspect() {
-            self.suspect_since.get_or_insert(now);
+            if self.suspect_since.is_none() {
+                self.suspect_since = Some(now);
+                self.extend_reported_waits(context.link.last_arrival());
+            }
         } else if let Some(since) = self.suspect_since.take() {
             // The peer could not report that these still wait, and its reports compete with everything else that resumes.
             let waited = self.channels.iter().filter(|(_, channel)| channel.waited_until.is_some());
@@ -272,14 +275,27 @@ impl ProgressTracker {
         Some(self.queues.get(&self.terms(key)?.queue)?.restarted_at)
     }
 
+    /// Counts the waits whose next report was not due before the peer fell silent at `silent_since`.
+    fn extend_reported_waits(&mut self, silent_since: Time) {
+        let interval = self.compute_wait_report_interval();
+        let waits = self.channels.iter().filter_map(|(&key, channel)| {
+            let end = channel.waited_until.filter(|&end| (channel.progress_at..silent_since).contains(&end))?;
+            (silent_since - end <= interval).then_some((key, silent_since - end))
+        });
+        Vec::from_iter(waits).into_iter().for_each(|(key, duration)| self.record_wait(key, silent_since, duration));
+    }
+
     fn find_progress_report_time(&self) -> Option<Time> {
         let since = self.unreported_since?;
         Some(since + MAX_REPORT_INTERVAL.min(self.shortest_timeout / PROGRESS_REPORT_DIVISOR))
     }
 
     fn find_wait_report_time(&self) -> Option<Time> {
-        let since = self.unreported_wait_since?;
+        Some(self.unreported_wait_since? + self.compute_wait_report_interval())
+    }
+
+    fn compute_wait_report_interval(&self) -> Duration {
         let min_interval = TIMER_GRANULARITY + MIN_WAIT_REPORT_INTERVAL_PER_CHANNEL * self.channels.len() as u32;
-        Some(since + min_interval.max(MAX_REPORT_INTERVAL.min(self.shortest_timeout / WAIT_REPORT_COUNT)))
+        min_interval.max(MAX_REPORT_INTERVAL.min(self.shortest_timeout / WAIT_REPORT_COUNT))
     }
 }
