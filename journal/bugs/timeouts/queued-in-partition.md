@@ -33,3 +33,7 @@ A limit of 0.5 s on the backoff made it worse (9 of 240).
 **The limit is K80.** When answers gained their reports of timings, a few more bytes moved the start at 1.3 s among the
 runs that fail, and the next unrelated change moved it back. An early report, 250 ms into a wait, let all 15 starts pass. It
 failed `calls_keep_their_priority_on_a_long_path` and `varying_delay_leaves_most_of_the_unscheduled_rate`, and was removed.
+
+**The time since the latest report.** An unrelated change made the start at 8 s fail. The receiver's last report came at 6.1 s, and the partition ended at 33 s. It pings a suspect
+host about every 2 s, and heard nothing until 36.1 s, 53 ms too late; 77 of the 80 ends had recovered by 34 s. A peer that becomes suspect now extends a reported wait to its last packet,
+if the next report was not yet due. That adds up to 2 s of margin, and does not remove K80.

@@ -74,7 +74,9 @@ A grant of a sixteenth of the remainder, up to an eighth of the queue's depth, a
 | Uploads at 1 Gbit/s: CPU s/GB | 6.0 | 3.7 |
 
 With them, a downloading shard nearly always keeps its 5 ms queue full and opens 170 to 340 connections. Without them it did so in one of four runs, so this state may explain the
-handoff latency of K63. It looks like a false entry into the fallback, which was not traced. Rounds reached a similar state once, with grants of 2 ms.
+handoff latency of K63. It is not the fallback, as was first guessed: in ten traced runs without long grants, three had a probe of 0.4 to 1 s, and their
+traces showed no fallback. They measured a lowest queueing delay of 1 to 3 ms and a foreign one below 1 ms, but opened 71 to 434 connections, against 3 to 46 in the others.
+Why the grants spread over so many flows was not found. Rounds reached a similar state once, with grants of 2 ms.
 
 ## A stampede on one core is not the scheduler's cost
 

@@ -21,8 +21,8 @@ pub(super) type SessionName = (u8, SessionKey);
 
 #[derive(Default)]
 pub(super) struct Contention {
-    /// Even one transfer needs grants, so that TCP does not fill the link's queue in front of calls. That halves the p99 of calls on
-    /// busy links, but doubles a byte's CPU time there, and needs a rate to start from. So only `link_mbit_per_s` turns it on
+    /// Even one transfer needs grants, so that TCP does not fill the link's queue in front of calls. That shortens the tail of calls on
+    /// busy links, but costs up to 90% more CPU time, and needs a rate to start from. So only `link_mbit_per_s` turns it on
     /// (`journal/measurements/gigabytes-tail.md`).
     pub schedules_all: bool,
     /// The sessions that count longest, in ascending order of the time until which they do.
