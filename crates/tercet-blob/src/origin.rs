@@ -69,7 +69,12 @@ impl Origin {
                     return Err(BlobError::UnexpectedHash { expected: expected.hash, actual: opened.description.hash });
                 }
                 Err(error) if error.is_transient() && self.can_reopen() => {}
-                Err(error) => return Err(error),
+                Err(error) => {
+                    let (ReferenceState::Failed(cause) | ReferenceState::Broken(cause)) = blob.state() else {
+                        return Err(error);
+                    };
+                    return Err(cause.into());
+                }
             }
         }
     }

@@ -12,3 +12,7 @@ no piece, so it was never late with one. Only the escape after 8 s without progr
 **Rejected.** Distrusting a peer whose import is overdue: what a peer has is known only from its latest offer, and an honest gateway behind a full link is often late.
 
 **Test.** `false_announcements_of_imports_delay_a_fetch_only_once`.
+
+**Also tested.** With 16 such peers as the gateways of every level of `zone/rack/machine`, four fetches of 8 MiB took 5 to 9 s on a shared machine, since
+one further gateway is promoted every 2 s. A revocation during the host's restart ended its fetch, but as `BlobError::Call`; it is now
+`BlobError::Reference`, as without a restart.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use tercet::{ByteStream, Context, Node};
 use tercet_blob::protocol::{EndedOffer, Introduction, Offer, OfferRequest, Source, SourceRef};
-use tercet_blob::{BlobConfig, BlobRef, Blobs, Location, Misbehavior};
+use tercet_blob::{BlobConfig, BlobRef, Blobs, Misbehavior};
 
 use crate::support::*;
 
@@ -129,20 +129,40 @@ impl Source for FalseImporter {
     async fn end_offer(&self, _: Context, _: EndedOffer) {}
 }
 
+/// Adds a `FalseImporter` to a blob of 64 pieces. It is a member until the result is dropped.
+async fn join_importer(blob: &BlobRef, location: &str, pieces: u8) -> Result<impl Sized + use<>> {
+    let (peer, member_id) = (start_node().await?, Arc::new(AtomicU64::new(0)));
+    let importer = FalseImporter { member_id: member_id.clone(), all_pieces: vec![pieces; 8].into() };
+    let source = SourceRef::new(peer.node(), importer);
+    let joined = give_blob(blob, &peer).await?.join(location.parse()?, Some(source)).await?.unwrap();
+    member_id.store(joined.member_id, Relaxed);
+    Ok((peer, joined.membership))
+}
+
 #[tokio::test]
 async fn false_announcements_of_imports_delay_a_fetch_only_once() -> Result<()> {
     let config = BlobConfig { max_upload_rate: Some(8 * MIB as u64), ..BlobConfig::default() };
     let (host, content) = (start_node_with(config).await?, create_content(0, 8 * MIB));
-    let (blob, mut memberships) = (host.host_bytes(content.clone()).await?, Vec::new());
+    let blob = host.host_bytes(content.clone()).await?;
     // A recipient spares the host once it has three peers, of which one lies.
-    for pieces in [0xff, 0, 0] {
-        let (peer, member_id) = (start_node().await?, Arc::new(AtomicU64::new(0)));
-        let importer = FalseImporter { member_id: member_id.clone(), all_pieces: vec![pieces; 8].into() };
-        let source = SourceRef::new(peer.node(), importer);
-        let joined = give_blob(&blob, &peer).await?.join(Location::default(), Some(source)).await?.unwrap();
-        member_id.store(joined.member_id, Relaxed);
-        memberships.push((peer, joined.membership));
-    }
+    let _peers = try_join_all([0xff, 0, 0].map(|pieces| join_importer(&blob, "", pieces))).await?;
     assert!(fetch_gift(&blob, &start_node().await?).await? == content);
+    Ok(())
+}
+
+#[tokio::test]
+async fn fetches_succeed_although_the_gateways_of_every_level_import_nothing() -> Result<()> {
+    let (host, content) = (start_node().await?, create_content(0, 8 * MIB));
+    let blob = host.host_bytes(content.clone()).await?;
+    let format_location = |index| format!("zone/rack{}/machine{}", index % 2, index / 2 % 2);
+    let mut gateways = Vec::new();
+    for index in 0..16 {
+        gateways.push(join_importer(&blob, &format_location(index), 0xff).await?);
+    }
+    let fetch = async |index| {
+        let config = BlobConfig { location: format_location(index).parse()?, ..BlobConfig::default() };
+        fetch_gift(&blob, &start_node_with(config).await?).await
+    };
+    assert!(try_join_all((0..4).map(fetch)).await?.iter().all(|copy| *copy == content));
     Ok(())
 }

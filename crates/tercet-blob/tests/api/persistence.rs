@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use tercet::{Node, NodeKey};
+use tercet::{Node, NodeKey, ReferenceError, Remote};
 use tercet_blob::{BlobConfig, BlobError, BlobHash, BlobRef, Blobs};
 
 use crate::support::*;
@@ -76,6 +76,30 @@ async fn other_content_after_a_restart_is_refused() -> Result<()> {
     let (directory, contents) = (tempfile::tempdir()?, [0, 1].map(|seed| create_content(seed, 8 * MIB)));
     let (results, _) = restart_during_saves(directory.path(), contents.each_ref(), 1).await?;
     assert!(matches!(results[..], [Err(BlobError::UnexpectedHash { .. })]), "{results:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn revocation_during_a_restart_fails_the_fetch() -> Result<()> {
+    let (directory, content) = (tempfile::tempdir()?, create_content(0, 8 * MIB));
+    std::fs::write(directory.path().join("content"), &content)?;
+    let (host, _) = start_host(directory.path(), ([127, 0, 0, 1], 0).into()).await?;
+    let address = host.local_address().expect("it listens");
+    let (blob, gate) = GatedStorage::host(&Blobs::new(&host, BlobConfig::default()), &content, MIB).await?;
+    let (giver, recipient) = (start_node().await?, start_node().await?);
+    let (revocable, revoker) = give_blob(&host.host_persistent(1.into(), blob)?, &giver).await?.revocable();
+    let fetch = recipient.fetch(&give_blob(&revocable, &recipient).await?);
+    // The fetch cannot write, and so cannot end, before the revocation has.
+    let (storage, write_gate) = GatedStorage::create_destination(content.len() / 2);
+    let fetch = tokio::spawn(fetch.write_to(storage));
+    wait_until(|| recipient.statistics().received_bytes > 0).await?;
+    host.shutdown_within(Duration::ZERO).await;
+    drop((host, gate));
+    let (revocation, restart) = tokio::join!(revoker.revoke(), start_host(directory.path(), address));
+    let _host = (revocation?, restart?);
+    drop(write_gate);
+    let result = tokio::time::timeout(TEST_TIMEOUT, fetch).await??;
+    assert!(matches!(result, Err(BlobError::Reference(ReferenceError::Revoked))), "{result:?}");
     Ok(())
 }
 

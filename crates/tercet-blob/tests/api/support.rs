@@ -52,7 +52,7 @@ pub async fn wait_until(mut condition: impl FnMut() -> bool) -> Result<()> {
     Ok(tokio::time::timeout(TEST_TIMEOUT, wait).await?)
 }
 
-/// Content whose reads wait once its allowance of bytes is used up.
+/// Content whose reads and writes wait once its allowance of bytes is used up.
 pub struct GatedStorage {
     content: Bytes,
     allowance: Mutex<usize>,
@@ -66,14 +66,30 @@ impl GatedStorage {
         let storage = Arc::new(Self { content: content.clone(), allowance, changed: Condvar::new() });
         Ok((host.host_storage(storage.clone(), content.len() as u64).await?, Gate(storage)))
     }
+
+    /// Returns a storage that discards what is written, and stalls after `byte_count` bytes.
+    pub fn create_destination(byte_count: usize) -> (Arc<Self>, Gate) {
+        let storage =
+            Arc::new(Self { content: Bytes::new(), allowance: Mutex::new(byte_count), changed: Condvar::new() });
+        (storage.clone(), Gate(storage))
+    }
+
+    fn take_allowance(&self, byte_count: usize) {
+        let mut allowance = self.allowance.lock();
+        self.changed.wait_while(&mut allowance, |allowance| *allowance < byte_count);
+        *allowance -= byte_count;
+    }
 }
 
 impl Storage for GatedStorage {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let mut allowance = self.allowance.lock();
-        self.changed.wait_while(&mut allowance, |allowance| *allowance < buffer.len());
-        *allowance -= buffer.len();
+        self.take_allowance(buffer.len());
         buffer.copy_from_slice(&self.content[offset as usize..][..buffer.len()]);
+        Ok(())
+    }
+
+    fn write_at(&self, _: u64, data: &[u8]) -> io::Result<()> {
+        self.take_allowance(data.len());
         Ok(())
     }
 }
