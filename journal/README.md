@@ -198,6 +198,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [directed-cases-of-python-and-the-command](bugs/blobs/directed-cases-of-python-and-the-command.md) | Directed cases of blobs in Python and the command |
 | [false-announcements](bugs/blobs/false-announcements.md) | One peer's false announcements stop the fetches of its neighbors |
 | [first-review](bugs/blobs/first-review.md) | A save committed another fetch's file, and a hash gave access to an interrupted upload |
+| [resumed-save-after-takeover](bugs/blobs/resumed-save-after-takeover.md) | A paused save reports a missing file after its lock was broken |
 
 ### call-state
 

@@ -149,10 +149,19 @@ impl PartialFile {
     }
 
     /// Replaces the destination with the data file of `content`, which is complete.
-    pub async fn commit(self: Arc<Self>, content: &Arc<Content>, is_replaced: Arc<Mutex<bool>>) -> io::Result<()> {
-        let staged_file = content.seal().await?.ok_or(ErrorKind::InvalidInput)?;
+    pub async fn commit(
+        self: Arc<Self>,
+        content: &Arc<Content>,
+        is_replaced: Arc<Mutex<bool>>,
+    ) -> Result<(), BlobError> {
+        let staged_file = content.seal().await?.ok_or(io::Error::from(ErrorKind::InvalidInput))?;
         self.data.writer.write().take();
-        staged_file.commit(self.data_path.clone(), self.destination.clone(), is_replaced).await?;
+        if let Err(error) = staged_file.commit(self.data_path.clone(), self.destination.clone(), is_replaced).await {
+            // The fetch that has broken the lock has also removed the data file.
+            let is_superseded =
+                error.kind() == ErrorKind::NotFound && self.destination_directory().is_dir() && !self.lock.is_current();
+            return Err(if is_superseded { BlobError::Superseded } else { error.into() });
+        }
         _ = tokio::task::spawn_blocking(move || self.remove()).await;
         Ok(())
     }

@@ -117,3 +117,18 @@ async fn save_whose_lock_was_broken_ends_as_superseded() -> Result<()> {
     assert!(matches!(save.join().await?, Err(BlobError::Superseded)));
     Ok(())
 }
+
+#[tokio::test]
+async fn save_that_completes_before_it_notices_its_broken_lock_ends_as_superseded() -> Result<()> {
+    let (node, directory) = (start_node().await?, tempfile::tempdir()?);
+    let (blob, gate) = GatedStorage::host(&node, &create_content(0, MIB), MIB / 2).await?;
+    let save = RunningSave::start(node.fetch(&blob), &directory.path().join("blob"));
+    save.wait_for_bytes(1).await?;
+    for extension in ["tree", "data"] {
+        std::fs::remove_file(find_partial_file(directory.path(), extension).expect("the save has created it"))?;
+    }
+    drop(gate);
+    let result = save.join().await?;
+    assert!(matches!(result, Err(BlobError::Superseded)), "{result:?}");
+    Ok(())
+}
