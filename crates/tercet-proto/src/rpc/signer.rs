@@ -92,6 +92,8 @@ impl Signer {
     pub fn sign(&self, fenced: &FencedGift, subject: Subject, recipient: NodeId, now: Time) -> Option<NewCertificate> {
         let (FencedGift { gift, fence, made_at }, mut records) = (fenced, lock(&self.records));
         let (estimated_at, host_time) = records.clock.filter(|clock| now < clock.0 + MAX_ESTIMATE_AGE)?;
+        // The caller can have been paused since it read `now`, while another partition has renewed the estimate.
+        let now = now.max(estimated_at);
         let issued_at = host_time + (now - estimated_at);
         let expected_delay = records.estimate_delay(recipient, now, gift.is_lazy);
         let serial = records.allocate_serial(issued_at + self.ttl, self.ttl);

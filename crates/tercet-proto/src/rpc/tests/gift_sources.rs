@@ -155,3 +155,22 @@ fn return_the_lent_gifts_of_a_refused_call() {
     fixture.network.take_events(CALLER);
     assert!(!fixture.network.endpoints[CALLER].0.tables.references.contains_key(fixture.reference));
 }
+
+#[test]
+fn keep_the_end_of_a_gift_whose_sender_has_read_its_clock_before_a_pause() {
+    let Fixture { mut network, reference, source, .. } = Fixture::new();
+    let (made_at, grant) = (network.now, Grant::new().lifetime(Duration::from_secs(20)));
+    let lend_gift = || source.lend_gift(Gift { grant: grant.clone(), ..reference.into() }, 0, made_at).unwrap();
+    let [control, delayed] = [(); 2].map(|()| lend_gift());
+    let recipient = network.endpoints[CALLEE].0.tables.node.id;
+    let compute_end = |lent: ForeignGift| {
+        let claims = lent.ticket.unwrap().sign(&lent.gift, recipient, made_at).unwrap().0.certificate.claims;
+        claims.issued_at + claims.grant.max_lifetime().unwrap()
+    };
+    let expected = compute_end(control);
+    // The reference's partition runs first after the pause, and renews the estimate of the host's clock.
+    network.run_for(Duration::from_secs(10));
+    network.issue_certificate(reference);
+    let end = compute_end(delayed);
+    assert!(end <= expected && expected - end < Duration::from_millis(1), "end={end:?}, expected={expected:?}");
+}
