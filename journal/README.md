@@ -245,6 +245,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [promise-gift-without-linger](bugs/certificates-drain/promise-gift-without-linger.md) | The gift of a promise failed if its giver closed an idle session at once |
 | [revoked-certificate](bugs/certificates-drain/revoked-certificate.md) | A drain waited for a revoked certificate |
 | [shutdown-paused-caller](bugs/certificates-drain/shutdown-paused-caller.md) | A drain and a shutdown discarded replies, and reported clean |
+| [stale-time-of-a-signer](bugs/certificates-drain/stale-time-of-a-signer.md) | A shared gift outlived its grant by a pause of its sender |
 | [stopped-clock](bugs/certificates-drain/stopped-clock.md) | A call started after `Failed` if the host's clock had stopped |
 | [wormhole-before-later-call](bugs/certificates-drain/wormhole-before-later-call.md) | Later calls and other frames removed a gift's wormhole |
 | [wormhole-in-result](bugs/certificates-drain/wormhole-in-result.md) | A wormhole lacked the giver's earlier calls |
@@ -389,6 +390,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [failure-detection](bugs/paths-liveness/failure-detection.md) | Suspicion came late on a long round trip |
 | [few-connections](bugs/paths-liveness/few-connections.md) | A handoff timed out at a node without UDP that had fewer connections than sessions |
 | [filter-after-first-message](bugs/paths-liveness/filter-after-first-message.md) | A call that had run was reported as refused by the caller's peer filter |
+| [full-send-buffer](bugs/paths-liveness/full-send-buffer.md) | A silent primary connection was not replaced once its send buffer was full |
 | [handshake-after-partition](bugs/paths-liveness/handshake-after-partition.md) | After a partition, a new handoff waited for the backoff of older handshakes |
 | [idle-time-as-stall](bugs/paths-liveness/idle-time-as-stall.md) | Idle time before a stall extended the leases of silent peers |
 | [killed-initiator](bugs/paths-liveness/killed-initiator.md) | With one protocol blocked, calls to a killed host waited for their timeout |
@@ -399,6 +401,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [offload-after-one-error](bugs/paths-liveness/offload-after-one-error.md) | One peer's send error turned segmentation offload off for all peers |
 | [overdue-dial](bugs/paths-liveness/overdue-dial.md) | Bulk data waited a second for a lost SYN |
 | [partition](bugs/paths-liveness/partition.md) | Sessions ended in a partition that was shorter than the lease |
+| [silent-handshake-connection](bugs/paths-liveness/silent-handshake-connection.md) | A handshake did not replace a connection that dropped all bytes |
 | [slow-fallback](bugs/paths-liveness/slow-fallback.md) | The move to TCP timed out chains of gifts |
 | [small-pool](bugs/paths-liveness/small-pool.md) | Hosts that were cut off blocked a small pool |
 | [stale-blocked-address](bugs/paths-liveness/stale-blocked-address.md) | A live host was reported dead after one handshake over TCP |

@@ -44,4 +44,4 @@ connection"), since the transfer scheduler uses a window instead.
 `tercet-sim run --concurrent-streams` ran 11,000 seeds, with 12,165 ends of secondary connections and 7,485 faults of single connections. No stream
 delivered a wrong byte, and every table emptied. Two seeds exceeded the bound on a stalled call, by 0.4 s and 6 s (K136). In the first, the caller had
 `max_connections = 1`, and so no secondary connection; the second was not traced. A first version also dropped the bytes of connections during their
-handshake, which then timed out without another dial (K135).
+handshake, which then timed out without another dial ([since fixed](../../bugs/paths-liveness/silent-handshake-connection.md)).

@@ -1,7 +1,8 @@
 //! The race between the addresses of one host, after RFC 8305.
 //!
 //! The first address starts alone, since it usually works and each other one would cost the host a copy. Every address
-//! gets datagrams first, and a connection once those seem to be lost.
+//! gets datagrams first, and a connection once those seem to be lost. A silent connection may wait in the host's accept queue,
+//! or drop all bytes. So it stays open, and a second one is dialled after half of `handoff_timeout`.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -13,7 +14,7 @@ use super::initiator::FALLBACK_DELAY;
 use crate::address::{self, MAX_ADDRESSES};
 use crate::io::SessionKey;
 use crate::packet::Source;
-use crate::pool::{Pool, SlotKind};
+use crate::pool::{CONNECTION_TIMEOUT, Pool, SlotKind};
 use crate::timers::{INITIAL_TIMEOUT, Jitter, PROBE_INTERVAL};
 use crate::{Address, ConnectionId, IoEvent, Paths, SessionId, Time};
 
@@ -73,9 +74,11 @@ pub(crate) struct Candidates {
 
 struct Candidate {
     address: SocketAddr,
-    /// When to dial, unless `connection` is present.
+    /// When to dial, unless `silent_connection` is present.
     dial_at: Time,
     connection: Option<ConnectionId>,
+    /// It was dialled before `connection`, and has had no response.
+    silent_connection: Option<ConnectionId>,
     dial_failure_count: u8,
     /// The UDP port was reported closed during this handshake, or this node sends no datagrams.
     is_udp_closed: bool,
@@ -181,6 +184,7 @@ impl Candidates {
             address,
             dial_at: context.now + dial_delay,
             connection: None,
+            silent_connection: None,
             dial_failure_count: 0,
             is_udp_closed: is_tcp_only,
             is_tcp_closed: false,
@@ -193,10 +197,15 @@ impl Candidates {
         self.resolved[if is_repetition { 0 } else { start }..].iter().map(|candidate| candidate.address)
     }
 
-    pub fn start_due_dials(&mut self, Context { now, input_lag, pool, .. }: &mut Context, key: SessionKey) {
-        for Candidate { address, dial_at, connection, .. } in &mut self.resolved {
-            if connection.is_none() && self.dials_start_at.max(*dial_at) <= input_lag.compute_read_time(*now) {
-                *connection = Some(pool.dial(*now, SlotKind::FallbackDial, key, *address, Duration::ZERO));
+    pub fn start_due_dials(&mut self, Context { now, input_lag, pool, config, .. }: &mut Context, key: SessionKey) {
+        for candidate in self.resolved.iter_mut().filter(|candidate| candidate.silent_connection.is_none()) {
+            if input_lag.compute_read_time(*now) < self.dials_start_at.max(candidate.dial_at) {
+                continue;
+            }
+            candidate.dial_at = *now + CONNECTION_TIMEOUT.max(config.handoff_timeout / 2);
+            if candidate.connection.is_none_or(|id| pool.is_silent(id)) {
+                let id = pool.dial(*now, SlotKind::FallbackDial, key, candidate.address, Duration::ZERO);
+                candidate.silent_connection = candidate.connection.replace(id);
             }
         }
     }
@@ -231,7 +240,10 @@ impl Candidates {
 
     pub fn handle_closed_udp_port(&mut self, now: Time, address: SocketAddr) {
         for candidate in self.resolved.iter_mut().filter(|other| other.address == address && !other.is_udp_closed) {
-            (candidate.is_udp_closed, candidate.dial_at) = (true, now);
+            candidate.is_udp_closed = true;
+            if candidate.connection.is_none() {
+                candidate.dial_at = now;
+            }
         }
     }
 
@@ -240,9 +252,11 @@ impl Candidates {
         if let Some(state) = &mut self.dial_back {
             state.connection.take_if(|connection| *connection == id);
         }
+        self.resolved.iter_mut().for_each(|other| _ = other.silent_connection.take_if(|connection| *connection == id));
         let Some(candidate) = self.resolved.iter_mut().find(|other| other.connection == Some(id)) else { return };
         let backoff = context.rng.compute_backoff(ALTERNATIVE_DELAY, candidate.dial_failure_count, PROBE_INTERVAL);
-        (candidate.connection, candidate.is_tcp_closed) = (None, is_refused);
+        candidate.connection = candidate.silent_connection.take();
+        candidate.is_tcp_closed = is_refused && candidate.connection.is_none();
         candidate.dial_at = redial_at.max(context.now + backoff);
         candidate.dial_failure_count = candidate.dial_failure_count.saturating_add(1);
     }
@@ -252,7 +266,7 @@ impl Candidates {
     }
 
     pub fn next_dial_at(&self) -> Time {
-        let waiting = self.resolved.iter().filter(|candidate| candidate.connection.is_none());
+        let waiting = self.resolved.iter().filter(|candidate| candidate.silent_connection.is_none());
         let request_at = self.dial_back.as_ref().map_or(Time::MAX, |state| state.get_request_time());
         waiting.map(|candidate| candidate.dial_at).fold(request_at, Time::min).max(self.dials_start_at)
     }
@@ -278,7 +292,11 @@ impl Candidates {
         table.handshake_count -= 1;
         for candidate in &self.resolved {
             table.users.remove(&(candidate.address, self.id));
-            candidate.connection.filter(|&id| Some(id) != kept_connection).inspect(|&id| context.pool.abort(id));
+            for id in
+                [candidate.connection, candidate.silent_connection].into_iter().filter(|&id| id != kept_connection)
+            {
+                id.inspect(|&id| context.pool.abort(id));
+            }
         }
     }
 }

@@ -364,7 +364,9 @@ impl ConnectionPath {
     }
 
     pub fn update_stall_timer(&mut self, transport: &Transport, bytes_in_flight: usize, round_trip: Duration) {
-        let awaits_answer = self.carries_bulk() && (bytes_in_flight > 0 || self.slot.activity.is_ping_unanswered);
+        // A ping stays due while the send buffer is full.
+        let has_ping = self.slot.activity.is_ping_due || self.slot.activity.is_ping_unanswered;
+        let awaits_answer = self.carries_bulk() && (bytes_in_flight > 0 || has_ping);
         self.slot.activity.update_stall_timer(transport, awaits_answer, round_trip);
     }
 

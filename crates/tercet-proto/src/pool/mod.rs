@@ -139,6 +139,11 @@ impl Pool {
             && self.connections.len() < self.limit() / 2
     }
 
+    /// Whether connection `id` is open and unanswered, and no queued dial will evict it.
+    pub fn is_silent(&self, id: ConnectionId) -> bool {
+        self.queued_count() == 0 && self.connections.get(&id).is_some_and(|other| other.stage == Stage::Unanswered)
+    }
+
     pub fn mark_secondary(&mut self, id: ConnectionId) {
         self.granted_connections.remove(&id);
         self.secondary_connections.insert(id);

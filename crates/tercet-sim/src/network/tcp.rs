@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::{Network, NetworkEvent, flip_bit};
-use crate::content::KIB;
 use crate::timeline::{Event, Timeline};
 
 /// One end of a connection. The two ends have adjacent indexes.
@@ -33,8 +32,6 @@ pub(super) struct Socket {
     /// The segments in transit to this socket or unread, with their arrival times.
     incoming: VecDeque<(Duration, Segment)>,
     incoming_bytes: usize,
-    /// All bytes that were sent to it.
-    total_bytes: usize,
     is_closed: bool,
     /// No further segment reaches it.
     is_black_holed: bool,
@@ -86,7 +83,6 @@ impl Network {
         }
         if let Segment::Data(bytes) = &segment {
             receiver.incoming_bytes += bytes.len();
-            receiver.total_bytes += bytes.len();
         }
         let time = receiver.incoming.back().map_or(earliest_time, |(previous, _)| earliest_time.max(*previous));
         receiver.incoming.push_back((time, segment));
@@ -144,10 +140,9 @@ impl Network {
         }
     }
 
-    /// Resets one connection that has carried bulk data, or drops its unread and later bytes if `is_silent`.
+    /// Resets one open connection, or drops its unread and later bytes if `is_silent`.
     pub fn break_connection(&mut self, timeline: &mut Timeline, is_silent: bool) {
-        let sockets =
-            Vec::from_iter((0..self.sockets.len()).filter(|&index| self.sockets[index].total_bytes > 32 * KIB));
+        let sockets = Vec::from_iter((0..self.sockets.len()).filter(|&index| !self.sockets[index].is_closed));
         let Some(last_index) = sockets.len().checked_sub(1) else { return };
         let socket = SocketId(sockets[self.random.draw_integer(0..=last_index)]);
         if is_silent {

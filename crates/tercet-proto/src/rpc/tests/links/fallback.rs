@@ -1,8 +1,8 @@
 //! TCP probes of silent peers, and slow connections.
 
 use super::network::{CLIENT, Firewall, HOST, Network};
-use crate::Config;
 use crate::config::KIB;
+use crate::{Config, Paths};
 
 /// Returns the most connections that the host has in the next `duration_ms`.
 fn measure_peak_connections(network: &mut Network, duration_ms: u64) -> usize {
@@ -250,5 +250,42 @@ fn follow_a_peer_that_has_fallen_back_at_the_first_retransmission() {
         network.send_message(peer, prober, 4);
         let elapsed_ms = network.run_until(|network| network.nodes[prober].message_bytes == 4);
         assert!(elapsed_ms < 150, "elapsed_ms={elapsed_ms}");
+    }
+}
+
+/// Returns a network whose client has dialled for its handshake, while the host is paused.
+fn start_handshake_on_connection(paths: Paths) -> Network {
+    let mut network = Network::default();
+    (0..2).for_each(|_| _ = network.add_node(&Config { paths, ..Config::default() }, true));
+    (network.nodes[HOST].udp, network.nodes[HOST].is_paused) = (Firewall::Drop, true);
+    network.connect(CLIENT, HOST);
+    network.send_message(CLIENT, HOST, 4);
+    network.run_until(|network| network.dial_count == 1);
+    network
+}
+
+#[test]
+fn dial_again_if_the_connection_of_a_handshake_drops_all_bytes() {
+    for paths in [Paths::Auto, Paths::TcpOnly] {
+        let mut network = start_handshake_on_connection(paths);
+        network.drop_accept_queue(HOST);
+        network.nodes[HOST].is_paused = false;
+        network.run_for(10_000);
+        assert_eq!(network.nodes[CLIENT].errors, []);
+        assert_eq!((network.nodes[HOST].message_bytes, network.dial_count), (4, 2));
+        assert_eq!(network.statistics(CLIENT).connection_count, 1);
+    }
+}
+
+#[test]
+fn keep_the_first_connection_of_a_handshake_in_the_accept_queue() {
+    for (pause_ms, expected_dial_count) in [(4900, 1), (9000, 2)] {
+        let mut network = start_handshake_on_connection(Paths::TcpOnly);
+        network.run_for(pause_ms);
+        (1..network.dial_count).for_each(|index| network.break_connection(index, Firewall::Drop));
+        network.nodes[HOST].is_paused = false;
+        network.run_for(10);
+        assert_eq!((network.nodes[HOST].message_bytes, network.dial_count), (4, expected_dial_count));
+        assert_eq!(network.statistics(CLIENT).connection_count, 1);
     }
 }

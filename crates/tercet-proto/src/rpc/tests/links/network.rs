@@ -54,6 +54,8 @@ struct Socket {
     is_shutdown_requested: bool,
     is_write_closed: bool,
     is_black_holed: bool,
+    /// Its send buffer is full, and it receives no end of the connection.
+    is_blocked: bool,
     written_bytes: usize,
 }
 
@@ -188,6 +190,17 @@ impl Network {
             (socket.is_write_closed, socket.is_black_holed) = (fault == Firewall::Reject, true);
             socket.received.clear();
         }
+    }
+
+    /// Drops all packets of the `index`th connection, whose dialer has filled its send buffer.
+    pub fn block_connection(&mut self, index: usize) {
+        self.break_connection(index, Firewall::Drop);
+        self.sockets[2 * index].is_blocked = true;
+    }
+
+    /// Drops the connections that node `index` has not accepted, and sends their dialers no reset.
+    pub fn drop_accept_queue(&mut self, index: usize) {
+        self.nodes[index].accept_queue.clear();
     }
 
     /// Returns the bytes that were written to each connection, in both directions.
@@ -369,7 +382,7 @@ impl Network {
         node.connections.retain(|&id, &mut socket| {
             let (is_ended, socket) = (self.sockets[socket ^ 1].is_write_closed, &mut self.sockets[socket]);
             let length = socket.received.len().min(self.max_read_bytes.unwrap_or(usize::MAX));
-            let is_ended = is_ended && length == socket.received.len();
+            let is_ended = is_ended && length == socket.received.len() && !socket.is_blocked;
             if length > 0 {
                 socket.reader.prepare_buffer().extend(socket.received.drain(..length));
                 node.transport.connection(id).handle_records(&mut socket.reader);
@@ -385,7 +398,7 @@ impl Network {
     fn write_connections(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         for (&id, &socket) in &node.connections {
-            if std::mem::take(&mut self.sockets[socket].is_writable) {
+            if !self.sockets[socket].is_blocked && std::mem::take(&mut self.sockets[socket].is_writable) {
                 let mut record_count = 0;
                 while let Some(record) = node.transport.connection(id).poll_record() {
                     record_count += 1;

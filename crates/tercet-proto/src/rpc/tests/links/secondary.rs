@@ -123,6 +123,21 @@ fn delay_only_its_own_stream_and_back_off_after_a_stall() {
     assert_eq!((transfer.count_connections(), transfer.network.dial_count), ([3, 3], 4));
 }
 
+/// The acknowledgements for the other connections fill the send buffer of the primary one, so that no ping can be written.
+#[test]
+fn replace_a_silent_primary_connection_whose_send_buffer_is_full() {
+    let mut transfer = Transfer::start(HOST, 4, Default::default());
+    transfer.network.block_connection(0);
+    transfer.write_for(50);
+    transfer.wait_for_delivery();
+    for _ in 0..25 {
+        transfer.write_for(5);
+        transfer.network.run_for(95);
+    }
+    assert!(transfer.network.dial_count > 4, "the client has kept its silent connection");
+    transfer.wait_for_delivery();
+}
+
 #[test]
 fn reuse_secondary_connections_for_later_streams_and_close_idle_ones() {
     let mut transfer = Transfer::start(HOST, 4, Default::default());
