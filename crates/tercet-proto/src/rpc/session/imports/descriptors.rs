@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::{Context, clear_target, insert_import};
+use crate::io::SessionKey;
 use crate::rpc::frame::ExportFrame;
 use crate::rpc::holder::{ExecutionBound, HeldGroup, Speculation, State};
 use crate::rpc::ids::PlaceholderNumber;
@@ -150,6 +151,9 @@ fn apply_descriptor(context: &mut Context, id: ReferenceId, descriptor: Descript
                 (reference.giver, reference.handoff.speculation) = (Some(giver), Some(Speculation::Undecided));
                 tables.set_certificate(id, *certificate, None);
             }
+        }
+        Descriptor::Broken(ReferenceError::Session(SessionError::LocalShutdown)) if giver != SessionKey::LOOPBACK => {
+            tables.fail_unrouted(id, ReferenceError::Session(SessionError::Shutdown))
         }
         Descriptor::Broken(error) => tables.fail_unrouted(id, error),
         _ => {
