@@ -51,6 +51,11 @@ fn check_limits(Application { node, plan, .. }: &Application) -> Result<(), Stri
 fn check_drained(Application { node, plan, .. }: &Application) -> Result<(), String> {
     let statistics = node.statistics();
     let hung_count = plan.list_nodes(&[Role::HungWorker]).len() * plan.list_nodes(&[Role::Scheduler]).len();
+    if plan.scenario == Scenario::Restarts {
+        check_gauge("final restoring_reference_count", statistics.restoring_reference_count, 0)?;
+        let describe_sessions = |message| format!("{message}: {:?}", node.peers());
+        check_gauge("final session_count", statistics.session_count, 0).map_err(describe_sessions)?;
+    }
     check_gauge("final object_count", statistics.object_count, 1)?;
     check_gauge("final stream_count", statistics.stream_count, 0)?;
     check_gauge("final retained_session_count", statistics.retained_session_count, 0)?;
