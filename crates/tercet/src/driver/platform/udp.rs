@@ -22,6 +22,8 @@ use super::{Datagram, DatagramSocket};
 
 /// The kernel coalesces received datagrams up to 64 KiB. The padding puts the starts of the slots in different cache sets.
 const RECEIVE_SLOT_BYTES: usize = 64 * 1024 + 128;
+/// Preparing a slot costs 35 instructions, and most reads find one datagram. So the other slots get a system call of their own.
+const LEADING_SLOT_COUNT: usize = if BATCH_SIZE > 4 { 4 } else { BATCH_SIZE };
 /// A send also fails, without sending, to report an ICMP error for an earlier datagram to any destination.
 const MAX_SEND_ATTEMPTS: usize = 4;
 const MAX_QUEUED_SIZE_ERRORS: usize = 1024;
@@ -73,22 +75,28 @@ impl UdpSocket {
         })
     }
 
-    /// Returns the number of slots that the kernel filled.
+    /// Returns whether the socket may have more datagrams.
     fn receive_batch(
         &self,
         (buffer, metadata): &mut (Vec<u8>, Vec<RecvMeta>),
         deliver: &mut dyn FnMut(Datagram<'_>),
-    ) -> io::Result<usize> {
-        let mut chunks = buffer.chunks_exact_mut(RECEIVE_SLOT_BYTES);
-        let mut slots: [_; BATCH_SIZE] = std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-        let slot_count = self.state.recv((&self.socket).into(), &mut slots, metadata)?;
+    ) -> bool {
+        let (mut slot_count, mut has_more) = self.fill_slots::<LEADING_SLOT_COUNT>(buffer, metadata);
+        if slot_count == 0 {
+            return has_more;
+        } else if (LEADING_SLOT_COUNT..BATCH_SIZE).contains(&slot_count) {
+            let (buffer, metadata) = (&mut buffer[slot_count * RECEIVE_SLOT_BYTES..], &mut metadata[slot_count..]);
+            let further_count;
+            (further_count, has_more) = self.fill_slots::<{ BATCH_SIZE - LEADING_SLOT_COUNT }>(buffer, metadata);
+            slot_count += further_count;
+        }
         let (reading, mut drained_at) = (WallClockReading::now(), self.drained_at.lock());
         let now = reading.remove_steps_since(*drained_at);
-        if slot_count < BATCH_SIZE {
+        if !has_more {
             *drained_at = reading;
         }
         drop(drained_at);
-        for (slot, metadata) in slots.iter_mut().zip(&metadata[..slot_count]) {
+        for (slot, metadata) in buffer.chunks_mut(RECEIVE_SLOT_BYTES).zip(&metadata[..slot_count]) {
             deliver(Datagram {
                 source: metadata.addr,
                 local_ip: metadata.dst_ip.filter(|_| self.reports_local_ip).map(|ip| ip.to_canonical()),
@@ -97,7 +105,19 @@ impl UdpSocket {
                 contents: &mut slot[..metadata.len],
             });
         }
-        Ok(slot_count)
+        has_more
+    }
+
+    /// Returns how many of the first `COUNT` slots the kernel has filled, and whether the socket may have more datagrams.
+    fn fill_slots<const COUNT: usize>(&self, buffer: &mut [u8], metadata: &mut [RecvMeta]) -> (usize, bool) {
+        let mut chunks = buffer.chunks_exact_mut(RECEIVE_SLOT_BYTES);
+        let mut slots: [_; COUNT] = std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        match self.state.recv((&self.socket).into(), &mut slots, metadata) {
+            // A free slot shows that the socket is empty, without another system call.
+            Ok(slot_count) => (slot_count, slot_count == COUNT),
+            // Any other error reports an ICMP message, and datagrams may wait behind it.
+            Err(error) => (0, error.kind() != io::ErrorKind::WouldBlock),
+        }
     }
 
     fn try_send(&self, transmits: &[Transmit], contents: &[u8]) -> io::Result<usize> {
@@ -147,12 +167,7 @@ impl DatagramSocket for UdpSocket {
     }
 
     fn receive(&self, ignores_readiness: bool, deliver: &mut dyn FnMut(Datagram<'_>)) -> bool {
-        let mut read = || match RECEIVE_BUFFER.with_borrow_mut(|buffer| self.receive_batch(buffer, deliver)) {
-            // A partial batch shows that the socket is empty, without another system call.
-            Ok(slot_count) => slot_count == BATCH_SIZE,
-            // Any other error reports an ICMP message, and datagrams may wait behind it.
-            Err(error) => error.kind() != io::ErrorKind::WouldBlock,
-        };
+        let mut read = || RECEIVE_BUFFER.with_borrow_mut(|buffer| self.receive_batch(buffer, deliver));
         let mut has_more = None;
         _ = self.socket.try_io(Interest::READABLE, |_| {
             has_more.insert(read()).then_some(()).ok_or(io::ErrorKind::WouldBlock.into())
@@ -237,6 +252,20 @@ mod tests {
         }
         assert_eq!(peer.recv(&mut [0; 8]).await.unwrap(), 4);
         assert_eq!(socket.wait_for_error().await, (closed_address, DatagramError::PortClosed));
+    }
+
+    #[tokio::test]
+    async fn batch_is_complete_and_ordered_for_each_datagram_count() {
+        let ((socket, port), (peer, _)) = (bind_socket("127.0.0.1:0"), bind_peer().await);
+        for datagram_count in 0..=BATCH_SIZE as u8 {
+            for index in 0..datagram_count {
+                peer.send_to(&[index], ("127.0.0.1", port)).await.unwrap();
+            }
+            let mut received = Vec::new();
+            let has_more = socket.receive(true, &mut |datagram| received.extend_from_slice(datagram.contents));
+            assert_eq!(received, Vec::from_iter(0..datagram_count));
+            assert_eq!(has_more, usize::from(datagram_count) == BATCH_SIZE);
+        }
     }
 
     #[tokio::test]
