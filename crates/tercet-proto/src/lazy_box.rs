@@ -11,6 +11,12 @@ pub(crate) trait Empty: Default + 'static {
 #[derive(Default)]
 pub(crate) struct LazyBox<T>(Option<Box<T>>);
 
+impl<T> LazyBox<T> {
+    pub fn is_allocated(&self) -> bool {
+        self.0.is_some()
+    }
+}
+
 impl<T> LazyBox<T>
 where
     for<'a> &'a T: IntoIterator,

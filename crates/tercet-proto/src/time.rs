@@ -84,6 +84,13 @@ impl Sub for Time {
     }
 }
 
+/// Compiles to a few instructions for each deadline, unlike `flatten` or `chain` with `min`.
+#[inline]
+pub(crate) fn find_earliest<const COUNT: usize>(deadlines: [Option<Time>; COUNT]) -> Option<Time> {
+    let earliest = deadlines.iter().fold(Time::MAX, |earliest, deadline| earliest.min(deadline.unwrap_or(Time::MAX)));
+    (earliest < Time::MAX).then_some(earliest)
+}
+
 /// The deadline under which its owner is registered in a [`TimerSet`].
 #[derive(Debug, Default)]
 pub(crate) struct Timer(Option<Time>);
@@ -132,8 +139,9 @@ impl<K: Ord + Copy> TimerSet<K> {
         }
     }
 
+    #[inline]
     pub fn next_deadline(&self) -> Option<Time> {
-        self.find_earliest().map(|(deadline, _)| deadline)
+        if self.overflow.is_empty() { self.entries.first().copied() } else { self.find_earliest() }.map(|(time, _)| time)
     }
 
     /// Removes a key that is due. The caller must `disarm` its timer before arming it again.
@@ -143,6 +151,7 @@ impl<K: Ord + Copy> TimerSet<K> {
         Some(key)
     }
 
+    #[inline(never)]
     fn find_earliest(&self) -> Option<(Time, K)> {
         self.entries.first().into_iter().chain(self.overflow.first()).min().copied()
     }

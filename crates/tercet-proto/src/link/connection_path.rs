@@ -121,6 +121,11 @@ impl ConnectionPath {
         }
     }
 
+    /// Whether it has no connection, signal or timer.
+    pub fn is_unused(&self) -> bool {
+        !self.slot.is_allocated()
+    }
+
     pub fn is_absent(&self) -> bool {
         matches!(self.slot.state, State::Absent)
     }
@@ -219,6 +224,13 @@ impl ConnectionPath {
     /// Requests, keeps or releases a slot, and chooses the signal for the peer.
     #[inline]
     pub fn update(&mut self, transport: &mut Transport, key: SessionKey, demand: Demand, round_trip: Duration) {
+        if !self.is_unused() || demand > Demand::Streams {
+            self.negotiate(transport, key, demand, round_trip);
+        }
+    }
+
+    #[inline(never)]
+    fn negotiate(&mut self, transport: &mut Transport, key: SessionKey, demand: Demand, round_trip: Duration) {
         let awaits_dial = matches!(self.slot.state, State::Granted(_) | State::Dialing(_, SlotKind::BulkDial));
         if demand == Demand::Bulk && awaits_dial && !self.slot.is_unavailable {
             let end = *self.slot.bulk_wait_end.get_or_insert(transport.now + CONTROL_RETRY_INTERVAL + 4 * round_trip);

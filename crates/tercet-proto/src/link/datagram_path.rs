@@ -82,6 +82,10 @@ impl DatagramPath {
         self.due_alternative_count = self.alternatives.len() as u8;
     }
 
+    pub fn has_due_ping(&self) -> bool {
+        self.is_ping_due || self.due_alternative_count > 0
+    }
+
     /// Returns the destination and the token of a ping that is due.
     pub fn poll_alternative_ping(&mut self) -> Option<(SocketAddr, u64)> {
         let index = self.due_alternative_count.checked_sub(1)?;

@@ -22,6 +22,24 @@ const MAX_REPEATED_MESSAGE_BYTES: usize = 512;
 const MAX_LOSSY_PAYLOAD_DURATION: Duration = Duration::from_millis(100);
 
 impl Link {
+    /// Returns false only if `poll_datagrams` would do nothing, as after most packets of small calls. With debug assertions,
+    /// it polls to check that.
+    #[inline]
+    pub(super) fn needs_poll(&mut self, transport: &mut Transport) -> bool {
+        let is_quiescent = self.is_confirmed()
+            && self.datagram.is_proven()
+            && self.connection.is_unused()
+            && self.silence.is_none()
+            && self.closing.is_none()
+            && !(self.sender.messages.has_data() || self.sender.has_streams() || self.sender.has_message_backlog())
+            && !(self.datagram.has_due_ping() || self.acks.is_due(transport.now));
+        debug_assert!(
+            !is_quiescent || (self.poll_datagrams(transport, &mut Vec::new(), 1).is_none() && self.connection.is_unused()),
+            "a quiescent link has work"
+        );
+        !is_quiescent
+    }
+
     /// Appends up to `max_segments` datagrams to `buffer`.
     pub(super) fn poll_datagrams(
         &mut self,

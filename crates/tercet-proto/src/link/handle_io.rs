@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 use std::net::SocketAddr;
-use std::ops::ControlFlow;
 
 use bytes::Bytes;
 
@@ -228,28 +227,41 @@ impl LinkHandle<'_> {
         self.schedule().map(|(link, transport)| link.receive_segment(transport, segment));
     }
 
-    /// Continues with the link's next datagrams. Once there are none, breaks with its next deadline.
-    pub fn poll_datagrams(&mut self, buffer: &mut Vec<u8>, max_segments: usize) -> ControlFlow<Time, Transmit> {
+    /// Returns the link's next datagrams.
+    #[inline]
+    pub fn poll_datagrams(&mut self, buffer: &mut Vec<u8>, max_segments: usize) -> Option<Transmit> {
         self.link.priority = None;
+        let (link, transport) = self.get_mut()?;
+        if link.needs_poll(transport) { link.poll_datagrams(transport, buffer, max_segments) } else { None }
+    }
+
+    /// After datagrams, lets the link be polled next if it may have more. Returns whether it may.
+    #[inline]
+    pub fn continue_poll(&mut self) -> bool {
+        let needs_poll = self.get_mut().is_some_and(|(link, transport)| link.needs_poll(transport));
+        if needs_poll {
+            self.transport.scheduled.push_front(self.key);
+        }
+        needs_poll
+    }
+
+    /// Call it after the link's last datagram. Returns its next deadline.
+    pub fn finish_poll(&mut self) -> Time {
         if let State::Connecting(pending) = &self.link.state {
-            return ControlFlow::Break(pending.0.next_deadline(self.transport.now, self.transport.input_lag));
+            return pending.0.next_deadline(self.transport.now, self.transport.input_lag);
         }
         let features = self.link.features;
-        let Some((link, transport)) = self.get_mut() else { return ControlFlow::Break(Time::MAX) };
-        if let Some(transmit) = link.poll_datagrams(transport, buffer, max_segments) {
-            self.transport.scheduled.push_front(self.key);
-            return ControlFlow::Continue(transmit);
-        }
+        let Some((link, transport)) = self.get_mut() else { return Time::MAX };
         let is_flushed = link.sender.messages.backlog().unacknowledged == 0;
         let closed = link.closing.take_if(|closing| is_flushed || closing.1 <= transport.now);
         let Some(reason) = closed.map(|closed| closed.0) else {
-            return ControlFlow::Break(link.finish_poll(transport, features));
+            return link.finish_poll(transport, features);
         };
         if let Some((destination, packet)) = link.create_close_packet(transport.now, reason.clone()) {
             self.transport.borrow_handshakes().0.send_final_packet(destination, packet);
         }
         self.fail(reason);
-        ControlFlow::Break(Time::MAX)
+        Time::MAX
     }
 
     /// Queues an authentic datagram with any packet `number` and `plaintext`, as no correct node does.

@@ -384,8 +384,9 @@ impl Link {
         let probe_deadline = self.liveness.deadline(transport, &self.recovery.round_trip);
         let silence_deadline = self.recovery.timeout_at.unwrap_or(Time::MAX).min(self.compute_fallback_time());
         let deadline = transport.input_lag.postpone_deadline(now, silence_deadline.min(probe_deadline));
-        let deadline =
-            deadline.min(self.liveness.lease_expiry()).min(self.connection.deadline(now, self.compute_demand()));
+        let connection_deadline =
+            if self.connection.is_unused() { Time::MAX } else { self.connection.deadline(now, self.compute_demand()) };
+        let deadline = deadline.min(self.liveness.lease_expiry()).min(connection_deadline);
         poll_deadlines.chain(self.closing.as_ref().map(|closing| closing.1)).fold(deadline, Time::min)
     }
 

@@ -23,6 +23,7 @@ use crate::input_lag::InputLag;
 use crate::io::SessionKey;
 use crate::packet::{ChannelId, Header, SealedHeader, Segment, Source};
 use crate::pool::Pool;
+use crate::time::find_earliest;
 use crate::timers::{DIAL_INTERVAL, INITIAL_TIMEOUT, MAX_ACK_DELAY, PROBE_INTERVAL, RateLimiter, TIMER_GRANULARITY};
 use crate::transfer::{Direction, TransferScheduler, Transfers};
 use crate::wire::{Malformed, Wire};
@@ -208,8 +209,8 @@ impl Transport {
     /// Returns the earliest deadline that belongs to no session.
     #[inline]
     pub fn next_deadline(&self) -> Option<Time> {
-        let deadlines = [self.responder.next_deadline(), self.pool.next_deadline(), self.transfers.next_deadline()];
-        deadlines.into_iter().chain([self.handshakes.ticket_purge_at]).flatten().min()
+        let Self { responder, pool, transfers, handshakes, .. } = self;
+        find_earliest([responder.next_deadline(), pool.next_deadline(), transfers.next_deadline(), handshakes.ticket_purge_at])
     }
 
     pub fn handle_timeout(&mut self) {

@@ -308,6 +308,11 @@ impl TransferScheduler {
     /// has to wake another.
     #[inline]
     pub(super) fn find_grant_time(&self) -> Option<Time> {
+        if self.queue.is_empty() { None } else { self.find_first_grant_time() }
+    }
+
+    #[inline(never)]
+    fn find_first_grant_time(&self) -> Option<Time> {
         let (_, key) = self.queue.first()?;
         if self.concurrency.is_reached() && !self.flows[key].was_running {
             return None;

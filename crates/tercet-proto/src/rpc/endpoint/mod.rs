@@ -111,25 +111,34 @@ impl Endpoint {
     }
 
     /// Returns the next call whose handler must start now. Sessions are served round-robin, by time.
+    #[inline]
     pub fn poll_request(&mut self) -> Option<Request> {
+        self.0.run_tasks();
+        if self.has_ready_request() || !self.0.tables.bulk_methods.is_empty() { self.start_request() } else { None }
+    }
+
+    fn start_request(&mut self) -> Option<Request> {
         let mut request = None;
-        while request.is_none() {
-            self.0.run_tasks();
+        loop {
             let (now, bulk_methods) = (self.0.transport.now, &mut self.0.tables.bulk_methods);
             if !bulk_methods.is_empty()
                 && let Some(key) = bulk_methods.poll_session(now, self.0.transport.outgoing_scheduler())
             {
                 self.0.update_session(key, |session| session.dispatcher.resume_deferred_call());
             }
-            let Some(key) = self.0.sessions.select_runnable(now) else { break };
+            let Some(key) = self.0.sessions.select_runnable(now) else { return None };
             self.0.update_session(key, |session| {
                 session.dispatcher.start_call(&mut session.context, session.exports, &mut request)
             });
+            if request.is_some() {
+                return request;
+            }
+            self.0.run_tasks();
         }
-        request
     }
 
     /// Whether [`Endpoint::poll_request`] may return a request.
+    #[inline]
     pub fn has_ready_request(&self) -> bool {
         self.0.sessions.has_runnable()
     }

@@ -32,6 +32,7 @@ use crate::handshake::SessionInfo;
 use crate::io::SessionKey;
 use crate::link::{LinkHandle, Transport};
 use crate::stream::{StreamContext, Streams};
+use crate::time::find_earliest;
 use crate::*;
 
 /// One `handle_timeout` handles this many timers of sessions and releases of exports. The others stay due, so that other
@@ -112,8 +113,9 @@ impl Partition {
     pub fn next_deadline(&mut self) -> Option<Time> {
         let deferral = self.tables.bulk_methods.next_deadline(self.transport.outgoing_scheduler());
         let arm_at = self.tables.arm_new_timers();
-        let timers = [arm_at, self.tables.holder_timers.next_deadline(), self.tables.timers.next_deadline()];
-        timers.into_iter().chain([self.transport.next_deadline(), deferral]).flatten().min()
+        let (holder_deadline, session_deadline) =
+            (self.tables.holder_timers.next_deadline(), self.tables.timers.next_deadline());
+        find_earliest([arm_at, holder_deadline, session_deadline, self.transport.next_deadline(), deferral])
     }
 
     /// Leaves the timers of sessions and exports beyond `step_size` due.

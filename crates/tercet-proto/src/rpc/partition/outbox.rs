@@ -119,12 +119,22 @@ impl Outbox {
 pub(in crate::rpc) struct UniqueQueue<K: Key> {
     order: VecDeque<K>,
     members: SecondaryMap<K, ()>,
+    /// The key of the latest push, which most pushes repeat. It is null after a pop.
+    latest: K,
 }
 
 impl<K: Key> UniqueQueue<K> {
-    #[inline(never)]
+    #[inline]
     fn push(&mut self, key: K) {
-        if self.order.back() != Some(&key) && self.members.insert(key, ()).is_none() {
+        if self.latest != key {
+            self.insert(key);
+        }
+    }
+
+    #[inline(never)]
+    fn insert(&mut self, key: K) {
+        self.latest = key;
+        if self.members.insert(key, ()).is_none() {
             self.order.push_back(key);
         }
     }
@@ -134,6 +144,9 @@ impl<K: Key> UniqueQueue<K> {
     }
 
     pub fn pop(&mut self) -> Option<K> {
-        self.order.pop_front().inspect(|&key| _ = self.members.remove(key))
+        let key = self.order.pop_front()?;
+        self.members.remove(key);
+        self.latest = K::null();
+        Some(key)
     }
 }

@@ -43,7 +43,8 @@ impl RunQueue {
     pub fn select(&mut self, now: Time, mut is_runnable: impl FnMut(SessionKey) -> bool) -> Option<SessionKey> {
         match self.current.filter(|&(key, _)| is_runnable(key)) {
             Some((key, end)) if now < end => return Some(key),
-            current => self.old.extend(current.map(|(key, _)| key)),
+            Some((key, _)) => self.old.push_back(key),
+            None => {}
         }
         self.current = None;
         loop {

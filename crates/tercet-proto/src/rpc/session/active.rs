@@ -1,6 +1,5 @@
 //! A session together with its link and its partition's tables: routes inputs to its parts, and runs its life cycle.
 
-use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -104,18 +103,22 @@ impl ActiveSession<'_> {
         self.context.link.handle_timeout();
     }
 
-    /// Returns the link's next datagrams. Once there are none, sets the timer.
+    /// Returns the link's next datagrams. After the last ones, sets the timer.
     pub fn poll_datagrams(&mut self, buffer: &mut Vec<u8>, max_segments: usize) -> Option<Transmit> {
-        let deadline = match self.context.link.poll_datagrams(buffer, max_segments) {
-            ControlFlow::Continue(transmit) => return Some(transmit),
-            ControlFlow::Break(deadline) => deadline.min(self.context.peer.advance_at),
-        };
+        let transmit = self.context.link.poll_datagrams(buffer, max_segments);
+        if transmit.is_none() || !self.context.link.continue_poll() {
+            self.finish_poll();
+        }
+        transmit
+    }
+
+    fn finish_poll(&mut self) {
+        let deadline = self.context.link.finish_poll().min(self.context.peer.advance_at);
         // Replacing a timer that is far too early saves an idle node a wake-up.
         if self.context.peer.timer.deadline().is_some_and(|armed| deadline > armed + INITIAL_TIMEOUT) {
             self.disarm_timer();
         }
         self.arm_timer(deadline);
-        None
     }
 
     pub fn handle_export_timeout(&mut self, number: ReferenceNumber) {
