@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::num::NonZeroU64;
-use std::ops::{Add, Sub};
+use std::ops::{Add, Div, Mul, Sub};
 use std::time::Duration;
 
 /// `None` of an `Option<Time>` takes the place of this reading, which is after 438 years. It must be neither the earliest nor
@@ -29,7 +29,19 @@ impl Time {
     #[inline]
     #[must_use]
     pub fn saturating_sub(self, duration: Duration) -> Self {
-        Self::ZERO + (self - Self::ZERO).saturating_sub(duration)
+        Self::from_nanos(self.as_nanos().saturating_sub(Nanos::from(duration).0))
+    }
+
+    /// Like `self - earlier`.
+    #[inline]
+    pub(crate) fn nanos_since(self, earlier: Self) -> Nanos {
+        Nanos(self.as_nanos().saturating_sub(earlier.as_nanos()))
+    }
+
+    /// Like `self + duration`.
+    #[inline]
+    pub(crate) fn add_nanos(self, duration: Nanos) -> Self {
+        Self::from_nanos(self.as_nanos().saturating_add(duration.0))
     }
 
     #[inline]
@@ -71,7 +83,7 @@ impl Add<Duration> for Time {
 
     #[inline]
     fn add(self, duration: Duration) -> Self {
-        Self::from_nanos(self.as_nanos().saturating_add(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
+        self.add_nanos(duration.into())
     }
 }
 
@@ -80,7 +92,79 @@ impl Sub for Time {
 
     #[inline]
     fn sub(self, earlier: Self) -> Duration {
-        Duration::from_nanos(self.as_nanos().saturating_sub(earlier.as_nanos()))
+        self.nanos_since(earlier).into()
+    }
+}
+
+/// A duration for the arithmetic of each packet. A [`Duration`] costs a division whenever it is computed, and a 128-bit
+/// multiplication whenever it is used. Arithmetic saturates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Nanos(pub u64);
+
+impl Nanos {
+    #[inline]
+    pub fn from_micros(micros: u64) -> Self {
+        Self(micros.saturating_mul(1000))
+    }
+
+    #[inline]
+    pub fn from_millis(millis: u32) -> Self {
+        Self(u64::from(millis) * 1_000_000)
+    }
+
+    #[inline]
+    pub fn as_micros(self) -> u64 {
+        self.0 / 1000
+    }
+}
+
+impl From<Duration> for Nanos {
+    #[inline]
+    fn from(duration: Duration) -> Self {
+        Self(duration.as_nanos().try_into().unwrap_or(u64::MAX))
+    }
+}
+
+impl From<Nanos> for Duration {
+    #[inline]
+    fn from(duration: Nanos) -> Self {
+        Self::from_nanos(duration.0)
+    }
+}
+
+impl Add for Nanos {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, other: Self) -> Self {
+        Self(self.0.saturating_add(other.0))
+    }
+}
+
+impl Sub for Nanos {
+    type Output = Self;
+
+    #[inline]
+    fn sub(self, other: Self) -> Self {
+        Self(self.0.saturating_sub(other.0))
+    }
+}
+
+impl Mul<u32> for Nanos {
+    type Output = Self;
+
+    #[inline]
+    fn mul(self, factor: u32) -> Self {
+        Self(self.0.saturating_mul(factor.into()))
+    }
+}
+
+impl Div<u32> for Nanos {
+    type Output = Self;
+
+    #[inline]
+    fn div(self, divisor: u32) -> Self {
+        Self(self.0 / u64::from(divisor))
     }
 }
 

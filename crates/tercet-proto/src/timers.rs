@@ -1,6 +1,7 @@
 //! The durations of links and handshakes, which derive from four base values, the measured round trip and the lease; and
 //! their jitter, backoff and rate limits.
 
+use std::ops::{Add, Div};
 use std::time::Duration;
 
 use rand::Rng;
@@ -36,7 +37,8 @@ pub(crate) const MIN_ACKNOWLEDGEMENT_WAIT: Duration = scale(PROBE_INTERVAL, 5, 1
 pub(crate) const RENEWAL_COUNT: u32 = 6;
 
 /// Returns the silence that ends a session. It exceeds the lease, since a pause can begin just before a renewal.
-pub(crate) fn compute_session_timeout(lease_duration: Duration) -> Duration {
+#[inline]
+pub(crate) fn compute_session_timeout<T: Copy + Add<Output = T> + Div<u32, Output = T>>(lease_duration: T) -> T {
     lease_duration + lease_duration / RENEWAL_COUNT
 }
 

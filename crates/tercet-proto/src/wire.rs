@@ -8,6 +8,7 @@ use std::time::Duration;
 use compact_str::CompactString;
 
 use crate::Time;
+use crate::time::Nanos;
 
 /// The input is truncated or holds an invalid value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -176,14 +177,9 @@ impl Wire<'_> for u8 {
 }
 
 impl Wire<'_> for u64 {
-    #[inline(never)]
+    #[inline]
     fn encode(&self, output: &mut Vec<u8>) {
-        let mut value = *self;
-        while value >= 0x80 {
-            output.push(value as u8 | 0x80);
-            value >>= 7;
-        }
-        output.push(value as u8);
+        encode_integer(*self, output);
     }
 
     #[inline]
@@ -203,6 +199,25 @@ impl Wire<'_> for u64 {
         }
         Err(Malformed)
     }
+}
+
+/// Most integers have one byte. Without a loop or a growth of `output`, that case saves no register.
+#[inline(never)]
+fn encode_integer(value: u64, output: &mut Vec<u8>) {
+    if value < 0x80 && output.len() < output.capacity() {
+        output.push(value as u8);
+    } else {
+        encode_long_integer(value, output);
+    }
+}
+
+#[inline(never)]
+fn encode_long_integer(mut value: u64, output: &mut Vec<u8>) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
 }
 
 /// Encodes `$type` as `$base`.
@@ -227,7 +242,7 @@ pub(crate) use wire_via;
 wire_via!(bool, u8, |value: &bool| u8::from(*value), |value| value.try_into().ok());
 wire_via!(u16, u64, |value: &u16| u64::from(*value), |value| value.try_into().ok());
 wire_via!(usize, u64, |value: &usize| *value as u64, |value| value.try_into().ok());
-wire_via!(Time, Duration, |time: &Time| *time - Time::ZERO, |elapsed| Some(Time::ZERO + elapsed));
+wire_via!(Time, u64, |time: &Time| time.as_micros(), |micros| Some(Time::ZERO.add_nanos(Nanos::from_micros(micros))));
 wire_via!(Duration, u64, |duration: &Duration| duration.as_micros().try_into().unwrap_or(u64::MAX), |micros| Some(
     Duration::from_micros(micros)
 ));

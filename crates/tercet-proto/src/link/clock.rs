@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::{LinkHandle, SessionLink};
 use crate::Time;
 use crate::packet::Timestamp;
+use crate::time::Nanos;
 use crate::timers::INITIAL_TIMEOUT;
 
 /// The estimate tolerates clock rates that differ by one part in this many.
@@ -33,10 +34,10 @@ impl PeerClock {
 
     /// A sample that waited in a buffer during a pause is old, so it corrects only for drift.
     pub fn add_sample(&mut self, now: Time, sample: Time) {
-        let elapsed = now - self.sampled_at;
-        let max_estimate = sample.max(self.max_estimate + elapsed);
-        let estimate = sample.max(self.estimate + (elapsed - elapsed / DRIFT_DIVISOR)).min(max_estimate);
-        let is_verified = self.is_verified && self.estimate_time(now) - estimate <= MAX_CLOCK_ERROR;
+        let elapsed = now.nanos_since(self.sampled_at);
+        let max_estimate = sample.max(self.max_estimate.add_nanos(elapsed));
+        let estimate = sample.max(self.estimate.add_nanos(elapsed - elapsed / DRIFT_DIVISOR)).min(max_estimate);
+        let is_verified = self.is_verified && self.estimate_time(now).nanos_since(estimate) <= MAX_CLOCK_ERROR.into();
         *self = Self { latest_sample: sample, estimate, max_estimate, sampled_at: now, is_verified };
     }
 
@@ -46,19 +47,20 @@ impl PeerClock {
     }
 
     /// The latest sample is at most `round_trip` old. That bound corrects the estimate of a clock that has stopped.
-    pub fn limit_estimate(&mut self, round_trip: Duration) {
-        self.estimate = self.estimate.min(self.latest_sample + round_trip);
-        self.max_estimate = self.max_estimate.min(self.latest_sample + round_trip);
-        self.is_verified |= round_trip <= MAX_CLOCK_ERROR;
+    pub fn limit_estimate(&mut self, round_trip: Nanos) {
+        let limit = self.latest_sample.add_nanos(round_trip);
+        self.estimate = self.estimate.min(limit);
+        self.max_estimate = self.max_estimate.min(limit);
+        self.is_verified |= round_trip <= MAX_CLOCK_ERROR.into();
     }
 
     /// Assumes that the peer's clock has run as fast as this node's since the last round trip.
     pub fn estimate_max_time(&self, now: Time) -> Time {
-        self.max_estimate + (now - self.sampled_at)
+        self.max_estimate.add_nanos(now.nanos_since(self.sampled_at))
     }
 
     pub fn estimate_time(&self, now: Time) -> Time {
-        self.estimate.min(self.max_estimate) + (now - self.sampled_at)
+        self.estimate.min(self.max_estimate).add_nanos(now.nanos_since(self.sampled_at))
     }
 
     /// Returns how much longer than the latest sample a packet took that was sent before it, at `sent_at`.
@@ -68,8 +70,8 @@ impl PeerClock {
 
     /// Omits an old echo, which would measure the difference of the clock rates.
     pub fn create_timestamp(&self, now: Time) -> Timestamp {
-        let age = now - self.sampled_at;
-        Timestamp { sent_at: now, echo: (age <= INITIAL_TIMEOUT / 2).then(|| self.latest_sample + age) }
+        let age = now.nanos_since(self.sampled_at);
+        Timestamp { sent_at: now, echo: (age <= Nanos::from(INITIAL_TIMEOUT) / 2).then(|| self.latest_sample.add_nanos(age)) }
     }
 }
 
@@ -128,7 +130,7 @@ mod tests {
         for (round_trip_seconds, expected) in [(56, 1049), (1, 1002)] {
             let mut clock = PeerClock::new(create_time(0), create_time(1000));
             clock.add_sample(create_time(56), create_time(1001));
-            clock.limit_estimate(Duration::from_secs(round_trip_seconds));
+            clock.limit_estimate(Duration::from_secs(round_trip_seconds).into());
             assert_eq!(clock.estimate_time(create_time(56)), create_time(expected));
         }
     }

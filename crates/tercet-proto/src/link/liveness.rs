@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::{RoundTripEstimator, Transport};
 use crate::Time;
+use crate::time::Nanos;
 use crate::timers::{
     CONTROL_RETRY_INTERVAL, FALLBACK_TIMEOUT, Jitter, PROBE_INTERVAL, RENEWAL_COUNT, compute_session_timeout, scale,
 };
@@ -40,7 +41,7 @@ pub(super) enum PeerStatus {
 }
 
 pub(super) struct Liveness {
-    lease_nanos: u64,
+    pub lease: Nanos,
     /// The silence after which an idle link pings.
     renewal_interval: Millis,
     /// The same, if the peer has asked for a shorter one.
@@ -73,8 +74,8 @@ impl From<Duration> for Millis {
 }
 
 impl Millis {
-    fn to_duration(self) -> Duration {
-        Duration::from_millis(self.0.get().into())
+    fn to_nanos(self) -> Nanos {
+        Nanos::from_millis(self.0.get())
     }
 }
 
@@ -94,7 +95,7 @@ impl Liveness {
     pub fn new(transport: &mut Transport, lease_duration: Duration, is_initiator: bool) -> Self {
         let interval = if is_initiator { lease_duration / RENEWAL_COUNT } else { lease_duration / 2 };
         Self {
-            lease_nanos: lease_duration.as_nanos().try_into().unwrap_or(u64::MAX),
+            lease: lease_duration.into(),
             renewal_interval: transport.rng.add_jitter(interval * 3 / 4).into(),
             keep_alive_interval: None,
             probe_interval_ms: PROBE_INTERVAL.as_millis() as u16,
@@ -109,7 +110,7 @@ impl Liveness {
     }
 
     pub fn lease_duration(&self) -> Duration {
-        Duration::from_nanos(self.lease_nanos)
+        self.lease.into()
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -118,8 +119,7 @@ impl Liveness {
 
     /// Whether the peer has been silent for so long that only renewals are likely to follow.
     pub fn is_idle(&self, now: Time) -> bool {
-        now > self.last_arrival
-            + self.keep_alive_interval.map_or(self.lease_duration() / RENEWAL_COUNT, Millis::to_duration) / 2
+        now.nanos_since(self.last_arrival) > self.keep_alive_interval.map_or(self.lease / RENEWAL_COUNT, Millis::to_nanos) / 2
     }
 
     pub fn is_awaiting(&self) -> bool {
@@ -142,7 +142,7 @@ impl Liveness {
 
     pub fn lease_expiry(&self) -> Time {
         let since = self.unacknowledged_since.map_or(self.last_arrival, |since| since.min(self.last_arrival));
-        since + compute_session_timeout(self.lease_duration())
+        since.add_nanos(compute_session_timeout(self.lease))
     }
 
     /// Returns when the next ping or the suspicion is due.
@@ -151,25 +151,23 @@ impl Liveness {
         self.next_ping_at(transport.awaited_link_count).min(self.suspect_at(round_trip))
     }
 
-    pub fn set_probe_interval(&mut self, interval: Duration) {
-        self.probe_interval_ms = interval.as_micros().div_ceil(1000) as u16;
+    pub fn set_probe_interval(&mut self, interval: impl Into<Nanos>) {
+        self.probe_interval_ms = interval.into().as_micros().div_ceil(1000) as u16;
     }
 
     /// Leaves three round trips within `MAX_SILENCE`, as far as possible.
     pub fn reset_probe_interval(&mut self, round_trip: Duration) {
-        self.set_probe_interval(
-            MAX_SILENCE.saturating_sub(3 * round_trip).clamp(OVERLAPPING_PING_INTERVAL, PROBE_INTERVAL),
-        );
+        let interval = Nanos::from(MAX_SILENCE) - Nanos::from(round_trip) * 3;
+        self.set_probe_interval(interval.clamp(OVERLAPPING_PING_INTERVAL.into(), PROBE_INTERVAL.into()));
     }
 
-    pub fn set_round_trip(&mut self, round_trip: Duration) {
-        let unit_nanos = self.lease_nanos / u64::from(ROUND_TRIP_UNIT_DIVISOR);
-        self.round_trip_units = (round_trip.as_nanos() as u64 / unit_nanos).try_into().unwrap_or(u8::MAX);
+    pub fn set_round_trip(&mut self, round_trip: Nanos) {
+        self.round_trip_units = (round_trip.0 / (self.lease / ROUND_TRIP_UNIT_DIVISOR).0).try_into().unwrap_or(u8::MAX);
     }
 
     /// Aligns renewals to the clock of the node that probably has more links, which then serves them in batches.
     pub fn align_renewals(&mut self, transport: &Transport, peer_time: Time) {
-        let [local, remote] = [transport.now, peer_time].map(|time| (time - Time::ZERO).as_nanos() as u32);
+        let [local, remote] = [transport.now, peer_time].map(|time| time.nanos_since(Time::ZERO).0 as u32);
         self.renewal_phase =
             if transport.link_count < MIN_BATCHING_LINK_COUNT { remote.wrapping_sub(local) } else { 0 };
     }
@@ -181,7 +179,7 @@ impl Liveness {
         if phase_count_log2 > 0 {
             // The jitter of the interval is the link's random number.
             let (interval, index) =
-                (self.renewal_interval.to_duration(), self.renewal_interval.0.get() % (1 << phase_count_log2));
+                (self.renewal_interval.to_nanos(), self.renewal_interval.0.get() % (1 << phase_count_log2));
             let step = (1u64 << count_alignment_bits(interval / ALIGNMENT_DIVISOR)) >> phase_count_log2;
             self.renewal_phase = self.renewal_phase.wrapping_add(index.wrapping_mul(step as u32));
         }
@@ -189,7 +187,7 @@ impl Liveness {
 
     pub fn set_keep_alive_interval(&mut self, interval: Option<Duration>) {
         self.keep_alive_interval =
-            interval.map(|interval| interval.max(PROBE_INTERVAL).min(self.renewal_interval.to_duration()).into());
+            interval.map(|interval| interval.max(PROBE_INTERVAL).min(self.renewal_interval.to_nanos().into()).into());
     }
 
     /// Returns whether the value has changed.
@@ -274,12 +272,12 @@ impl Liveness {
     }
 
     fn list_final_ping_times(&self) -> [Time; 2] {
-        let end = self.lease_expiry().saturating_sub(3 * self.get_round_trip());
+        let end = self.lease_expiry().saturating_sub((self.get_round_trip() * 3).into());
         FINAL_PING_DIVISORS.map(|divisor| end.saturating_sub(self.lease_duration() / divisor))
     }
 
-    fn get_round_trip(&self) -> Duration {
-        Duration::from_nanos(self.lease_nanos / u64::from(ROUND_TRIP_UNIT_DIVISOR) * u64::from(self.round_trip_units))
+    fn get_round_trip(&self) -> Nanos {
+        self.lease / ROUND_TRIP_UNIT_DIVISOR * self.round_trip_units.into()
     }
 
     /// Leaves time for a fallback to TCP.
@@ -295,28 +293,28 @@ impl Liveness {
         if let Some(probe) = &self.probe {
             return probe.next_ping_at;
         }
-        let renewal_interval = self.renewal_interval.to_duration().saturating_sub(4 * self.get_round_trip());
-        let interval = self.keep_alive_interval.map_or(renewal_interval, Millis::to_duration).min(renewal_interval)
+        let renewal_interval = self.renewal_interval.to_nanos() - self.get_round_trip() * 4;
+        let interval = self.keep_alive_interval.map_or(renewal_interval, Millis::to_nanos).min(renewal_interval)
             * if self.is_unused { 2 } else { 1 };
-        let renewal = align_deadline(self.last_arrival + interval, interval / ALIGNMENT_DIVISOR, self.renewal_phase);
+        let renewal = align_deadline(self.last_arrival.add_nanos(interval), interval / ALIGNMENT_DIVISOR, self.renewal_phase);
         let Some(awaiting_since) = self.awaiting_since else { return renewal };
-        let probe_interval = Duration::from_millis(self.probe_interval_ms.into());
+        let probe_interval = Nanos::from_millis(self.probe_interval_ms.into());
         if self.last_arrival < awaiting_since {
-            return renewal.min(awaiting_since + probe_interval);
+            return renewal.min(awaiting_since.add_nanos(probe_interval));
         }
         // Only a peer that has answered since the latest message can get a longer interval.
-        let shared_interval = MIN_PING_SPACING * awaited_link_count.saturating_sub(MAX_UNPACED_LINKS);
+        let shared_interval = Nanos::from(MIN_PING_SPACING) * awaited_link_count.saturating_sub(MAX_UNPACED_LINKS);
         let message_ping_at = self.unacknowledged_since.map_or(Time::MAX, |since| since.max(self.last_arrival));
-        renewal.min(message_ping_at.min(self.last_arrival + shared_interval) + probe_interval)
+        renewal.min(message_ping_at.min(self.last_arrival.add_nanos(shared_interval)).add_nanos(probe_interval))
     }
 }
 
-fn count_alignment_bits(tolerance: Duration) -> u32 {
-    (tolerance.as_nanos() as u64).max(1).ilog2()
+fn count_alignment_bits(tolerance: Nanos) -> u32 {
+    tolerance.0.max(1).ilog2()
 }
 
 /// Rounds `deadline` down by less than `tolerance`, so that one wake-up serves many links.
-fn align_deadline(deadline: Time, tolerance: Duration, phase: u32) -> Time {
-    let (nanos, bit_count) = ((deadline - Time::ZERO).as_nanos() as u64, count_alignment_bits(tolerance));
-    Time::ZERO + Duration::from_nanos(nanos.saturating_sub(nanos.wrapping_add(phase.into()) & ((1 << bit_count) - 1)))
+fn align_deadline(deadline: Time, tolerance: Nanos, phase: u32) -> Time {
+    let (nanos, bit_count) = (deadline.nanos_since(Time::ZERO).0, count_alignment_bits(tolerance));
+    Time::ZERO.add_nanos(Nanos(nanos.saturating_sub(nanos.wrapping_add(phase.into()) & ((1 << bit_count) - 1))))
 }

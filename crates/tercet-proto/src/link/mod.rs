@@ -66,6 +66,7 @@ use crate::crypto::keys::{KeySchedule, PacketKey};
 use crate::handshake::{Agreement, Role, Ticket};
 use crate::io::SessionKey;
 use crate::packet::{Ack, ChannelId, Frame, PathKind, Segment, Source};
+use crate::time::Nanos;
 use crate::timers::{INITIAL_TIMEOUT, MIN_ACKNOWLEDGEMENT_WAIT, PROBE_INTERVAL};
 use crate::transfer::{Direction, MIN_BULK_BYTES};
 use crate::wire::Wire;
@@ -417,8 +418,8 @@ impl Link {
     }
 
     /// Returns the longest time for which either side defers an acknowledgement.
-    fn compute_ack_deferral(&self) -> Duration {
-        (3 * PROBE_INTERVAL).min(self.liveness.lease_duration() / 16)
+    fn compute_ack_deferral(&self) -> Nanos {
+        Nanos::from(3 * PROBE_INTERVAL).min(self.liveness.lease / 16)
     }
 
     fn find_datagram_error(&self, transport: &Transport) -> Option<DatagramError> {

@@ -104,7 +104,7 @@ impl Link {
         self.clock.add_sample(now, timestamp.sent_at);
         transport.sampled_link = Some(self.key);
         if let Some(echo) = timestamp.echo {
-            self.clock.limit_estimate(now - echo);
+            self.clock.limit_estimate(now.nanos_since(echo));
             // An earlier echo measures this node's stall, and a socket buffer can hold many of them.
             if echo >= transport.resumed_at {
                 self.record_round_trip(transport, [echo, timestamp.sent_at, now], length);
@@ -118,7 +118,7 @@ impl Link {
     }
 
     fn record_round_trip(&mut self, transport: &mut Transport, times: [Time; 3], packet_length: usize) {
-        let (sample, peer) = (times[2] - times[0], self.datagram.peer_address.ip());
+        let (sample, peer) = (times[2].nanos_since(times[0]), self.datagram.peer_address.ip());
         self.recovery.round_trip.add_sample(sample);
         self.liveness.set_round_trip(sample);
         let traffic = match packet_length.max(self.sender.backlog().unacknowledged) {
@@ -210,7 +210,7 @@ impl Link {
             Frame::Pong(token) => self.handle_pong(transport, path, token),
             Frame::DeferAck => {
                 let deferral = self.compute_ack_deferral() * 7 / 8;
-                self.acks.defer_until(transport.now + deferral);
+                self.acks.defer_until(transport.now.add_nanos(deferral));
             }
             Frame::SizeProbe(token) => self.acks.record_size_probe(token),
             Frame::Progress => self.connection.activity_mut().record_slow_progress(),

@@ -11,6 +11,7 @@ use crate::Time;
 use crate::config::KIB;
 use crate::packet::BASE_DATAGRAM_BYTES;
 use crate::statistics::LossRate;
+use crate::time::Nanos;
 use crate::timers::{Jitter, PROBE_INTERVAL, compute_max_backoff};
 use crate::transfer::PathDelays;
 
@@ -99,13 +100,13 @@ impl Recovery {
         &mut self,
         transport: &mut Transport,
         bytes_in_flight: usize,
-        deferral: Duration,
+        deferral: Nanos,
         peer_link_count_log2: u8,
     ) {
         if bytes_in_flight == 0 {
             (self.timeout_at, self.is_window_limited) = (None, false);
         } else if self.timeout_at.is_none() {
-            let start = if self.is_ack_deferred { transport.now + deferral } else { transport.now };
+            let start = if self.is_ack_deferred { transport.now.add_nanos(deferral) } else { transport.now };
             if self.timeout_count == 0 {
                 self.unacknowledged_since = start;
             }

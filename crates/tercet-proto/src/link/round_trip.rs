@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::time::Nanos;
+
 /// A sample may measure a pause of the peer, so it is limited to this or to twice the estimate, whichever is greater.
 const MIN_SAMPLE_LIMIT_MICROS: u32 = 1_000_000;
 /// A sample this many times lower than the estimate shows that the earlier ones measured a busy peer.
@@ -17,9 +19,9 @@ pub(crate) struct RoundTripEstimator {
 }
 
 impl RoundTripEstimator {
-    pub fn add_sample(&mut self, sample: Duration) {
+    pub fn add_sample(&mut self, sample: impl Into<Nanos>) {
         let limit = MIN_SAMPLE_LIMIT_MICROS.max(self.smoothed.saturating_mul(2));
-        let sample = sample.as_micros().clamp(1, limit.into()) as u32;
+        let sample = sample.into().as_micros().clamp(1, limit.into()) as u32;
         let minimum = if self.smoothed == 0 { sample } else { self.minimum.min(sample) };
         *self = if self.smoothed == 0 || sample < self.smoothed / RESTART_RATIO {
             Self { smoothed: sample, minimum, variation: sample / 2 }

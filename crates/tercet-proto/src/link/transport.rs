@@ -23,8 +23,8 @@ use crate::input_lag::InputLag;
 use crate::io::SessionKey;
 use crate::packet::{ChannelId, Header, SealedHeader, Segment, Source};
 use crate::pool::Pool;
-use crate::time::find_earliest;
-use crate::timers::{DIAL_INTERVAL, INITIAL_TIMEOUT, MAX_ACK_DELAY, PROBE_INTERVAL, RateLimiter, TIMER_GRANULARITY};
+use crate::time::{Nanos, find_earliest};
+use crate::timers::{DIAL_INTERVAL, INITIAL_TIMEOUT, MAX_ACK_DELAY, PROBE_INTERVAL, RateLimiter, TIMER_GRANULARITY, compute_max_backoff};
 use crate::transfer::{Direction, TransferScheduler, Transfers};
 use crate::wire::{Malformed, Wire};
 use crate::{Config, Counters, DatagramError, PeerDescription, SessionError, SessionId, Statistics, Time};
@@ -71,6 +71,8 @@ pub(crate) struct Transport {
     pub now: Time,
     /// When the latest stall of this node ended.
     pub resumed_at: Time,
+    /// A timer that is later than this shows that the node itself was stalled.
+    pub min_stall: Nanos,
     /// The link whose latest sample of its peer's clock has come from the packet that is being handled.
     pub sampled_link: Option<SessionKey>,
     pub input_lag: InputLag,
@@ -117,6 +119,7 @@ impl Transport {
         Self {
             now,
             resumed_at: Time::ZERO,
+            min_stall: PROBE_INTERVAL.min(compute_max_backoff(config.lease_duration)).into(),
             sampled_link: None,
             pool: Pool::new(config.clone()),
             responder: Responder::new(&config),

@@ -10,6 +10,7 @@ mod stream;
 
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 pub use self::connection::ConnectionHandle;
 pub use self::deliveries::Deliveries;
@@ -25,7 +26,6 @@ use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
 use crate::handshake::{Handshakes, LocalNode};
 use crate::io::SessionKey;
 use crate::link::Transport;
-use crate::timers::{PROBE_INTERVAL, compute_max_backoff};
 use crate::transfer::Transfers;
 use crate::*;
 
@@ -91,15 +91,23 @@ impl Endpoint {
     }
 
     /// Advances the endpoint's clock. An earlier time is ignored.
+    #[inline]
     pub fn set_time(&mut self, now: Time) {
         let transport = &mut self.0.transport;
-        let elapsed = now - transport.now;
+        let elapsed = now.nanos_since(transport.now);
         transport.now = transport.now.max(now);
         (self.0.tables.now, self.0.tables.arrival_time) = (transport.now, transport.now);
-        // A timer that is this late shows that the node itself was stalled.
-        let min_stall = PROBE_INTERVAL.min(compute_max_backoff(transport.config.lease_duration));
-        if elapsed > min_stall
-            && let Some(deadline) = self.0.tables.timers.next_deadline().filter(|&time| now - time > min_stall)
+        if elapsed > transport.min_stall {
+            self.detect_stall(elapsed.into());
+        }
+    }
+
+    /// Call it when the clock has advanced by `elapsed` in one step.
+    #[inline(never)]
+    fn detect_stall(&mut self, elapsed: Duration) {
+        let (transport, now) = (&mut self.0.transport, self.0.tables.now);
+        if let Some(deadline) = self.0.tables.timers.next_deadline()
+            && now.nanos_since(deadline) > transport.min_stall
         {
             let stall = elapsed.min(now - deadline)..=elapsed;
             transport.resumed_at = now;
