@@ -184,8 +184,11 @@ impl<T> Admission<T> {
 
     #[inline]
     fn pop(&mut self) -> Option<T> {
+        if self.classes.is_empty() {
+            return self.refusals.pop_front();
+        }
         let later_classes = self.classes.range(self.last_served_class.wrapping_add(1)..);
-        let Some((&class, _)) = later_classes.chain(&self.classes).next() else { return self.refusals.pop_front() };
+        let (&class, _) = later_classes.chain(&self.classes).next()?;
         self.last_served_class = class;
         self.remove(class, VecDeque::pop_front)
     }

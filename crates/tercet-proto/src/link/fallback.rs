@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::{Link, Transport};
 use crate::packet::PathKind;
+use crate::time::find_earliest;
 use crate::timers::{FALLBACK_TIMEOUT, Jitter, MAX_ACK_DELAY, PROBE_INTERVAL, compute_max_backoff};
 use crate::{Time, log_limited};
 
@@ -55,7 +56,7 @@ impl Link {
         if let Some(silence) = &self.silence {
             return silence.step_end;
         }
-        let failing_since = self.recovery.unacknowledged_since().into_iter().chain(self.liveness.failing_since()).min();
+        let failing_since = find_earliest([self.recovery.unacknowledged_since(), self.liveness.failing_since()]);
         let Some(since) = failing_since.filter(|_| self.datagram.is_working()) else { return Time::MAX };
         since + FALLBACK_TIMEOUT.max(3 * self.min_round_trip()).min(compute_max_backoff(self.liveness.lease_duration()))
     }

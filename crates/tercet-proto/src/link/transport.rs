@@ -200,7 +200,12 @@ impl Transport {
 
     /// Whether the driver has datagrams or I/O events to poll.
     pub fn has_outputs(&self) -> bool {
-        !(self.scheduled.is_empty() && self.handshakes.datagrams.is_empty()) || self.pool.has_events()
+        self.may_have_datagrams() || self.pool.has_events()
+    }
+
+    #[inline]
+    pub fn may_have_datagrams(&self) -> bool {
+        !(self.scheduled.is_empty() && self.handshakes.datagrams.is_empty())
     }
 
     /// Whether loopback data or a grant waits for its session.

@@ -14,6 +14,9 @@ pub(super) const MAX_TRANSMITS_PER_BATCH: usize = 64;
 #[derive(Default)]
 pub(super) struct ReadProgress {
     pub batch_count: usize,
+    pub byte_count: usize,
+    /// The clock's reading before the datagrams of the latest batch.
+    pub batch_start: Option<Time>,
     /// When the kernel received the latest datagram that was read.
     pub last_arrival: Option<Time>,
     pub is_discarding: bool,
@@ -41,7 +44,8 @@ pub(super) fn receive_batch<'a>(
         shared.run_queued_steps(state);
         let is_admitted = state.handlers.overload.admit_datagram(source, contents, age, now);
         let arrival = Arrival { source, local_ip, time: now.saturating_sub(age) };
-        progress.last_arrival = Some(arrival.time);
+        progress.byte_count += contents.len();
+        (progress.batch_start, progress.last_arrival) = (Some(now), Some(arrival.time));
         progress.is_discarding = state.handlers.overload.intake.is_discarding();
         if !is_admitted {
             return;
@@ -115,11 +119,12 @@ impl SendQueue {
         if !self.is_empty() {
             return false;
         }
-        let poll_datagram = || {
+        while !self.is_full() && state.endpoint.may_have_datagrams() {
             shared.yield_lock(state);
-            state.endpoint.poll_datagram(&mut self.contents, max_segments)
-        };
-        self.transmits.extend(std::iter::from_fn(poll_datagram).take(MAX_TRANSMITS_PER_BATCH));
+            if let Some(transmit) = state.endpoint.poll_datagram(&mut self.contents, max_segments) {
+                self.transmits.push(transmit);
+            }
+        }
         state.handlers.overload.intake.record_transmits(&self.transmits, now);
         self.is_full()
     }
@@ -141,7 +146,12 @@ impl SendQueue {
             offset += transmits[..count].iter().map(|transmit| transmit.length).sum::<usize>();
             index += count;
         }
-        self.transmits.drain(..index);
-        self.contents.drain(..offset);
+        if index == self.transmits.len() {
+            self.transmits.clear();
+            self.contents.clear();
+        } else {
+            self.transmits.drain(..index);
+            self.contents.drain(..offset);
+        }
     }
 }

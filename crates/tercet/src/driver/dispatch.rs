@@ -45,6 +45,8 @@ pub(super) struct Dispatcher {
     /// How long the iteration has spent on a backlog of datagrams and on handshakes.
     /// Calls get as long, or a flood would leave them no time.
     pub input_duration: Duration,
+    /// The next time slice starts with this reading of the clock, since only a short read has followed it.
+    pub recent_time: Option<Time>,
     /// Set in a driver's first iteration if its predecessor has run user code, which may block this one at once too.
     /// That iteration starts none.
     pub is_catching_up: bool,
@@ -73,6 +75,7 @@ impl Dispatcher {
             notifications,
             yield_count,
             input_duration,
+            recent_time: None,
             is_catching_up,
             has_woken_task,
             mean_handler_duration,
@@ -89,7 +92,9 @@ impl Dispatcher {
         heartbeat: &Heartbeat,
     ) -> bool {
         self.yield_count = 0;
-        let (mut state, mut slice_start) = shared.relock(guard.take());
+        let mut state = guard.take().unwrap_or_else(|| shared.lock());
+        let mut slice_start = self.recent_time.take().unwrap_or_else(|| shared.runtime.now());
+        state.endpoint.set_time(slice_start);
         let mut now = slice_start;
         let blocked_count = shared.blocked_driver_count.load(Relaxed);
         let has_thread = blocked_count < MAX_BLOCKED_DRIVERS

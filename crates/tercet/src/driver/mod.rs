@@ -93,6 +93,8 @@ const MAX_DISCARDING_READ: Duration = Duration::from_secs(2);
 const MAX_SLICE_AFTER_DISCARDS: Duration = Duration::from_millis(500);
 /// A driver that user code blocks in its second iteration runs timers only in its first.
 const CATCH_UP_TIMER_STEPS: usize = 16;
+/// A read of up to this many bytes takes microseconds, so the time slice after it needs no further reading of the clock.
+const MAX_SHORT_READ_BYTES: usize = 512;
 const SEND_RETRY_DELAY: Duration = Duration::from_millis(1);
 
 struct Driver {
@@ -247,8 +249,11 @@ impl Driver {
         let state = guard.get_or_insert_with(|| shared.lock());
         state.handlers.overload.record_read(has_datagrams, now);
         state.endpoint.set_input_lag(read_end - read_time);
+        let has_due_timer = self.deadline.is_some_and(|deadline| deadline <= read_end);
+        let is_short = !is_busy && !has_due_timer && progress.byte_count <= MAX_SHORT_READ_BYTES;
+        self.dispatcher.recent_time = is_short.then(|| progress.batch_start.unwrap_or(now));
         // A timer that has become due during a long read must not wait for the next one.
-        if self.deadline.is_some_and(|deadline| deadline <= read_end) {
+        if has_due_timer {
             let (mut state, now) = shared.relock(guard.take());
             state.endpoint.set_input_lag(now - read_time);
             // Each datagram can start a timer.
@@ -302,7 +307,7 @@ impl Driver {
         for remaining_count in (0..batch_count).rev() {
             if self.shares_datagrams {
                 self.shares_datagrams = self.offload.share_datagrams(&mut self.unsent, is_busy);
-            } else {
+            } else if !self.unsent.is_empty() {
                 self.unsent.flush(&*socket);
             }
             if !has_more_datagrams || remaining_count == 0 {
@@ -349,7 +354,8 @@ impl Driver {
     fn poll_work(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let Shared { mailbox, runtime, .. } = &*self.shared;
         // The heartbeat comes last: a replaced driver that has taken the socket's waker must not wait with it.
-        let is_idle = self.socket.upgrade().is_some_and(|socket| socket.poll_readable(context).is_pending())
+        let is_idle = !mailbox.is_notified()
+            && self.socket.upgrade().is_some_and(|socket| socket.poll_readable(context).is_pending())
             && mailbox.try_become_idle()
             && self.deadline.is_none_or(|deadline| self.timer.poll_deadline(context, runtime, deadline).is_pending())
             && self.heartbeat.record_progress();

@@ -27,11 +27,14 @@ impl Timer {
     #[inline]
     pub fn poll_deadline(&mut self, context: &mut Context<'_>, runtime: &Executor, deadline: Time) -> Poll<()> {
         // A deadline that moves slightly later, as it does with every call, leaves the timer to fire early once.
-        if self.armed_deadline.is_none_or(|armed| deadline < armed || deadline - armed > MAX_LEAD) {
-            // `reset` would keep the earlier entry in the runtime's timer wheel. The addend covers the rounding between
-            // the platform's clock and the runtime's.
-            self.sleep.set(sleep_until(runtime.to_instant(deadline) + Duration::from_micros(1)));
-            self.armed_deadline = Some(deadline);
+        if self.armed_deadline.is_none_or(|armed| deadline < armed || deadline > armed + MAX_LEAD) {
+            // The addend covers the rounding between the platform's clock and the runtime's.
+            let instant = runtime.to_instant(deadline) + Duration::from_micros(1);
+            match self.armed_deadline.replace(deadline) {
+                Some(armed) if deadline < armed => self.sleep.as_mut().reset(instant),
+                // `reset` would keep the earlier entry in the runtime's timer wheel.
+                _ => self.sleep.set(sleep_until(instant)),
+            }
         }
         self.sleep.as_mut().poll(context).map(|()| self.armed_deadline = None)
     }

@@ -98,6 +98,12 @@ impl Endpoint {
         Some(transmit)
     }
 
+    /// Whether [`Endpoint::poll_datagram`] has work. It is false after that has returned `None`.
+    #[inline]
+    pub fn may_have_datagrams(&self) -> bool {
+        self.0.transport.may_have_datagrams()
+    }
+
     /// Estimates how many of the next results of [`Endpoint::poll_datagram`] respond to packets. They precede those
     /// that start an exchange.
     #[inline]
