@@ -225,18 +225,19 @@ impl<K: Ord + Copy> TimerSet<K> {
 
     #[inline]
     pub fn next_deadline(&self) -> Option<Time> {
-        if self.overflow.is_empty() { self.entries.first().copied() } else { self.find_earliest() }.map(|(time, _)| time)
+        let first = if self.overflow.is_empty() { self.entries.first().copied() } else { self.find_first() };
+        first.map(|(deadline, _)| deadline)
     }
 
     /// Removes a key that is due. The caller must `disarm` its timer before arming it again.
     pub fn pop_expired(&mut self, now: Time) -> Option<K> {
-        let (deadline, key) = self.find_earliest().filter(|&(deadline, _)| deadline <= now)?;
+        let (deadline, key) = self.find_first().filter(|&(deadline, _)| deadline <= now)?;
         self.disarm(&mut Timer(Some(deadline)), key);
         Some(key)
     }
 
     #[inline(never)]
-    fn find_earliest(&self) -> Option<(Time, K)> {
+    fn find_first(&self) -> Option<(Time, K)> {
         self.entries.first().into_iter().chain(self.overflow.first()).min().copied()
     }
 }

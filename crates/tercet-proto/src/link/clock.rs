@@ -71,7 +71,10 @@ impl PeerClock {
     /// Omits an old echo, which would measure the difference of the clock rates.
     pub fn create_timestamp(&self, now: Time) -> Timestamp {
         let age = now.nanos_since(self.sampled_at);
-        Timestamp { sent_at: now, echo: (age <= Nanos::from(INITIAL_TIMEOUT) / 2).then(|| self.latest_sample.add_nanos(age)) }
+        Timestamp {
+            sent_at: now,
+            echo: (age <= Nanos::from(INITIAL_TIMEOUT) / 2).then(|| self.latest_sample.add_nanos(age)),
+        }
     }
 }
 

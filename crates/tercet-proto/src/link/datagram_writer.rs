@@ -34,7 +34,8 @@ impl Link {
             && !(self.sender.messages.has_data() || self.sender.has_streams() || self.sender.has_message_backlog())
             && !(self.datagram.has_due_ping() || self.acks.is_due(transport.now));
         debug_assert!(
-            !is_quiescent || (self.poll_datagrams(transport, &mut Vec::new(), 1).is_none() && self.connection.is_unused()),
+            !is_quiescent
+                || (self.poll_datagrams(transport, &mut Vec::new(), 1).is_none() && self.connection.is_unused()),
             "a quiescent link has work"
         );
         !is_quiescent

@@ -119,7 +119,8 @@ impl Liveness {
 
     /// Whether the peer has been silent for so long that only renewals are likely to follow.
     pub fn is_idle(&self, now: Time) -> bool {
-        now.nanos_since(self.last_arrival) > self.keep_alive_interval.map_or(self.lease / RENEWAL_COUNT, Millis::to_nanos) / 2
+        now.nanos_since(self.last_arrival)
+            > self.keep_alive_interval.map_or(self.lease / RENEWAL_COUNT, Millis::to_nanos) / 2
     }
 
     pub fn is_awaiting(&self) -> bool {
@@ -296,7 +297,8 @@ impl Liveness {
         let renewal_interval = self.renewal_interval.to_nanos() - self.get_round_trip() * 4;
         let interval = self.keep_alive_interval.map_or(renewal_interval, Millis::to_nanos).min(renewal_interval)
             * if self.is_unused { 2 } else { 1 };
-        let renewal = align_deadline(self.last_arrival.add_nanos(interval), interval / ALIGNMENT_DIVISOR, self.renewal_phase);
+        let renewal =
+            align_deadline(self.last_arrival.add_nanos(interval), interval / ALIGNMENT_DIVISOR, self.renewal_phase);
         let Some(awaiting_since) = self.awaiting_since else { return renewal };
         let probe_interval = Nanos::from_millis(self.probe_interval_ms.into());
         if self.last_arrival < awaiting_since {

@@ -24,7 +24,9 @@ use crate::io::SessionKey;
 use crate::packet::{ChannelId, Header, SealedHeader, Segment, Source};
 use crate::pool::Pool;
 use crate::time::{Nanos, find_earliest};
-use crate::timers::{DIAL_INTERVAL, INITIAL_TIMEOUT, MAX_ACK_DELAY, PROBE_INTERVAL, RateLimiter, TIMER_GRANULARITY, compute_max_backoff};
+use crate::timers::{
+    DIAL_INTERVAL, INITIAL_TIMEOUT, MAX_ACK_DELAY, PROBE_INTERVAL, RateLimiter, TIMER_GRANULARITY, compute_max_backoff,
+};
 use crate::transfer::{Direction, TransferScheduler, Transfers};
 use crate::wire::{Malformed, Wire};
 use crate::{Config, Counters, DatagramError, PeerDescription, SessionError, SessionId, Statistics, Time};
@@ -218,7 +220,12 @@ impl Transport {
     #[inline]
     pub fn next_deadline(&self) -> Option<Time> {
         let Self { responder, pool, transfers, handshakes, .. } = self;
-        find_earliest([responder.next_deadline(), pool.next_deadline(), transfers.next_deadline(), handshakes.ticket_purge_at])
+        find_earliest([
+            responder.next_deadline(),
+            pool.next_deadline(),
+            transfers.next_deadline(),
+            handshakes.ticket_purge_at,
+        ])
     }
 
     pub fn handle_timeout(&mut self) {

@@ -134,7 +134,7 @@ impl Endpoint {
             {
                 self.0.update_session(key, |session| session.dispatcher.resume_deferred_call());
             }
-            let Some(key) = self.0.sessions.select_runnable(now) else { return None };
+            let key = self.0.sessions.select_runnable(now)?;
             self.0.update_session(key, |session| {
                 session.dispatcher.start_call(&mut session.context, session.exports, &mut request)
             });
