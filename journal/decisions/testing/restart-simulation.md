@@ -52,6 +52,9 @@ The lock's mutation was first not caught in 3,000 seeds, because every handler e
 
 All are fixed. The simulator also showed an older defect: a recipient reported its giver's shutdown as its own.
 
+After the fixes, one of 13,000 seeds failed, through a false report of the checker: a caller was killed before it read a refusal. Such a skip now
+needs only the host's count of refusals. Six runs of 30 s on real processes passed.
+
 These cases passed on real processes: a kill at each `fsync`, `rename`, `fdatasync`, `pwrite` and `bind`; injected I/O errors; a full and a read-only
 file system; 411 bit flips and truncations of the file; a paused predecessor; another key; expired tokens; `peer_filter`; release 0.3.0 as holder,
 giver, revoker, relay and rolled-back host; and seven changes of a DNS name. A backup that `cp` writes over `state` in place, from the same start of the host, still

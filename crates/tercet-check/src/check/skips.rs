@@ -59,8 +59,8 @@ impl<'a> SkipChecker<'a> {
                 );
             } else if reference.holder.truncated && call.gift_count == u32::MAX {
                 // The lost events may have shown a refusal by the holder's own node, or an earlier deadline.
-            } else if call.precedes_early_result && call.details.first_dependent.is_none() {
-                // A refusal would have reached the caller before that result.
+            } else if call.precedes_early_result && call.gift_count != u32::MAX {
+                // A refusal would have reached the caller before that result, and the program has read the outcome.
                 add_violation!(report, ReferenceOrder, "call {later} ran, although {skipped} had not");
             } else if let Some(process) = find_process(later_run_us).filter(|_| later_run_us < call.expiry_us) {
                 self.get_refused_calls(process).skipped.push((call.details.send_us..later_run_us, skipped));

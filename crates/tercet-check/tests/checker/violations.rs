@@ -345,6 +345,15 @@ fn stalled_gift_is_reported_whatever_its_calls_timeouts() {
 }
 
 #[test]
+fn caller_may_be_killed_before_it_reads_a_refusal() {
+    let sent = Scenario::new().with_options(Options { shared_clock: true, ..Options::default() }).send_call(GIVER);
+    for (call_count, expected) in [(1, vec![]), (0, vec![ReferenceOrder])] {
+        let skipped = sent.add_event(HOST, Event::Refuse { call_count }).complete_call(GIVER);
+        assert_eq!(Vec::from_iter(get_kinds(&skipped.add_event(HOST, Event::Exit).get_report())), expected);
+    }
+}
+
+#[test]
 fn lost_refusal_causes_no_violation() {
     let start = Scenario::new().with_options(Options { shared_clock: true, ..Options::default() });
     let skipped = start.send_call(GIVER).send_call(GIVER).run_call(GIVER, 1);
