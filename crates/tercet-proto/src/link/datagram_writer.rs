@@ -225,7 +225,9 @@ impl Link {
     fn write_datagram(&mut self, transport: &mut Transport, buffer: &mut Vec<u8>, end: usize) {
         let (now, frames_end, bytes_in_flight) = (transport.now, end - TAG_BYTES, self.sender.backlog().in_datagrams);
         let defers_ack = self.can_defer_ack(end - buffer.len()) && self.has_datagram_data();
-        let (had_stream_data, is_paced) = (self.sender.has_stream_data(), self.is_paced(transport));
+        let had_stream_data = self.sender.has_stream_data();
+        let is_free =
+            had_stream_data && self.is_paced(transport) && !transport.transfers[Direction::Outgoing].is_cpu_bound();
         let packet = self.begin_datagram(transport, buffer);
         let is_challenge = self.is_challenge_due(now);
         if is_challenge {
@@ -250,7 +252,7 @@ impl Link {
         while buffer.len() + MAX_FRAME_HEADER_BYTES < data_end
             && let Some(segment) = match data_end - buffer.len() {
                 length if repeats_messages => self.sender.take_message_segment(PathKind::Datagram, length),
-                length if self.has_datagram_data() => self.take_datagram_segment(length, is_paced),
+                length if self.has_datagram_data() => self.take_datagram_segment(length, is_free),
                 _ => None,
             }
         {

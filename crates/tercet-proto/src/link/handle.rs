@@ -206,6 +206,11 @@ impl LinkHandle<'_> {
         !link.is_peer_congested && scheduler.admit_message(transport.now, link.key, byte_count)
     }
 
+    /// Whether stream bytes leave on a connection.
+    pub fn has_bulk_connection(&self) -> bool {
+        self.get().is_some_and(Link::sends_bulk_on_connection)
+    }
+
     /// Whether the peer has withdrawn the initial credit of new transfers.
     pub fn is_peer_congested(&self) -> bool {
         self.get().is_some_and(|link| link.is_peer_congested)

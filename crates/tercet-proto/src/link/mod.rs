@@ -290,6 +290,9 @@ impl Link {
             );
             scheduler.record_transfer(transport.now, session, segment.bytes.len());
             scheduler.record_delivery(transport.now, session, segment.bytes.len());
+            if scheduler.is_cpu_bound() && channel != ChannelId::MESSAGES && !self.connection.is_connected() {
+                self.tokens.charge_received(transport.now, segment.bytes.len());
+            }
         }
         // A stream's segment has already waited at the front of the queue.
         let mut index = if channel == ChannelId::MESSAGES { transport.events.len() } else { 0 };

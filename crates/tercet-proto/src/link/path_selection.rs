@@ -33,7 +33,7 @@ impl Link {
     }
 
     pub(super) fn refill_tokens(&mut self, now: Time) {
-        if self.sender.has_streams() || self.sender.has_message_backlog() {
+        if self.sender.has_streams() || self.sender.has_message_backlog() || self.tokens.is_overdrawn() {
             self.tokens.refill(now);
             // Otherwise a link would leave the queue whenever its tokens covered its backlog, and never reach the front.
             if self.has_bulk_streams() && !self.sends_bulk_on_connection() {
@@ -45,7 +45,9 @@ impl Link {
     /// Whether the backlog is worth a connection.
     fn has_bulk_data(&self) -> bool {
         let message_bytes = self.sender.messages.backlog().unsent;
-        self.has_bulk_streams() || (message_bytes >= BULK_BYTES && self.is_bulk(message_bytes))
+        self.has_bulk_streams()
+            || (message_bytes >= BULK_BYTES && self.is_bulk(message_bytes))
+            || (self.tokens.is_overdrawn() && self.receiver.has_streams())
     }
 
     /// Whether bytes may leave in a datagram now.
@@ -60,9 +62,9 @@ impl Link {
         has_data && (self.sender.backlog().in_datagrams < self.recovery.window || is_repair_due)
     }
 
-    /// Call it only if `has_datagram_data`. If a transfer scheduler paces the bytes (`is_paced`), they cost no tokens,
-    /// because a connection would hide their losses from it.
-    pub(super) fn take_datagram_segment(&mut self, max_length: usize, is_paced: bool) -> Option<SegmentHeader> {
+    /// Call it only if `has_datagram_data`. Stream bytes cost no tokens (`is_free`) while a transfer scheduler paces them
+    /// for a full link, because a connection would hide their losses from it.
+    pub(super) fn take_datagram_segment(&mut self, max_length: usize, is_free: bool) -> Option<SegmentHeader> {
         // A repair precedes new messages, because only one datagram may exceed a window that lost bytes fill.
         let is_stream_first = self.sender.is_stream_repair_next() && !self.sends_bulk_on_connection();
         let segment = match is_stream_first {
@@ -71,7 +73,7 @@ impl Link {
             false => self.sender.take_message_segment(PathKind::Datagram, max_length),
         };
         let segment = segment.or_else(|| self.sender.take_stream_segment(PathKind::Datagram, max_length))?;
-        if (segment.channel != ChannelId::MESSAGES && !is_paced) || self.sender.has_message_backlog() {
+        if (segment.channel != ChannelId::MESSAGES && !is_free) || self.sender.has_message_backlog() {
             self.tokens.consume(segment.length);
         }
         Some(segment)
@@ -143,7 +145,7 @@ impl Link {
                 && !self.connection.has_failed_bulk())
     }
 
-    fn sends_bulk_on_connection(&self) -> bool {
+    pub(super) fn sends_bulk_on_connection(&self) -> bool {
         self.connection.carries_bulk() && !self.avoids_connection()
     }
 

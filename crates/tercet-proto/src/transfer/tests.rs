@@ -28,6 +28,15 @@ pub(crate) fn fill_link(transfers: &mut Transfers, direction: Direction) {
     }
 }
 
+/// Makes the outgoing link count as congested at `now`, and leaves no session in the queue.
+pub(crate) fn congest_link(transfers: &mut Transfers, now: Time) {
+    let keys = create_keys(MAX_UNSCHEDULED_SESSIONS + 1);
+    keys.iter().for_each(|&key| transfers[Outgoing].record_burst(now, key, MIB));
+    keys.iter().for_each(|&key| _ = transfers[Outgoing].poll_allowance(now, key, Some(1 << 30)));
+    keys.iter().for_each(|&key| transfers.remove_session(now, key));
+    assert!(transfers[Outgoing].is_congested(now));
+}
+
 /// Advances `now` to the next grant.
 pub(crate) fn wait_for_grant(transfers: &mut Transfers, now: &mut Time) -> SessionKey {
     loop {
@@ -494,7 +503,7 @@ fn charge_a_short_transfer_only_its_bytes() {
 }
 
 /// Returns schedulers in which `count` sessions have just requested their first grant.
-fn queue_sessions(count: usize, remainder: Option<u64>) -> (Transfers, Vec<SessionKey>) {
+pub(crate) fn queue_sessions(count: usize, remainder: Option<u64>) -> (Transfers, Vec<SessionKey>) {
     let (mut transfers, keys) = (Transfers::default(), create_keys(count));
     fill_link(&mut transfers, Outgoing);
     keys.iter().for_each(|&key| _ = transfers[Outgoing].poll_allowance(Time::ZERO, key, remainder));

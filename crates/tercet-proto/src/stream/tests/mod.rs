@@ -1,5 +1,6 @@
 //! Credit, memory and timeouts of streams and payloads.
 
+mod cpu_limit;
 mod scheduling;
 pub(super) mod support;
 mod waiting;

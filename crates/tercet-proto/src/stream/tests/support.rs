@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::config::KIB;
 use crate::io::SessionKey;
-use crate::link::LinkHandle;
+use crate::link::{ChannelKey, LinkHandle};
 use crate::memory::{Category, MemoryAccount, Pool, Quota};
 use crate::packet::ChannelId;
 use crate::rpc::tests::links::network::{CLIENT, HOST, Network};
@@ -37,6 +37,13 @@ impl TestLink {
         let network = Network::create_star(config, 1);
         let (now, is_suspect, is_peer_congested, transfers) = Default::default();
         Self { key: network.nodes[HOST].keys[&CLIENT], now, is_suspect, is_peer_congested, transfers, network }
+    }
+
+    /// Call it before the test uses the link.
+    pub fn open_connection(&mut self) {
+        let channel = self.network.start_stream(HOST, CLIENT, 300 * KIB);
+        self.network.run_for(100);
+        self.network.link(HOST, CLIENT).close_channel(ChannelKey::Send(channel));
     }
 
     fn apply<R>(&mut self, operation: impl FnOnce(&mut LinkHandle) -> R) -> R {
