@@ -403,6 +403,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [offload-after-one-error](bugs/paths-liveness/offload-after-one-error.md) | One peer's send error turned segmentation offload off for all peers |
 | [overdue-dial](bugs/paths-liveness/overdue-dial.md) | Bulk data waited a second for a lost SYN |
 | [partition](bugs/paths-liveness/partition.md) | Sessions ended in a partition that was shorter than the lease |
+| [pings-on-unanswered-connection](bugs/paths-liveness/pings-on-unanswered-connection.md) | A session without UDP kept an unanswered connection until its lease expired |
 | [silent-handshake-connection](bugs/paths-liveness/silent-handshake-connection.md) | A handshake did not replace a connection that dropped all bytes |
 | [slow-fallback](bugs/paths-liveness/slow-fallback.md) | The move to TCP timed out chains of gifts |
 | [small-pool](bugs/paths-liveness/small-pool.md) | Hosts that were cut off blocked a small pool |

@@ -92,7 +92,9 @@ impl Connection {
             Stage::Queued => Time::MAX,
             Stage::Dialing | Stage::Anonymous | Stage::Draining => self.step_deadline(),
             Stage::Authorized => self.stage_start + config.handoff_timeout,
-            Stage::Unanswered | Stage::Validated => self.active_at + config.lease_duration / 4,
+            // Pings renew `active_at` even if the connection drops them.
+            Stage::Unanswered => self.stage_start + config.lease_duration / 4,
+            Stage::Validated => self.active_at + config.lease_duration / 4,
         }
     }
 

@@ -289,3 +289,22 @@ fn keep_the_first_connection_of_a_handshake_in_the_accept_queue() {
         assert_eq!(network.statistics(CLIENT).connection_count, 1);
     }
 }
+
+#[test]
+fn replace_an_unanswered_connection_of_a_session_despite_its_pings() {
+    let mut network = Network::default();
+    for is_listening in [true, false] {
+        network.add_node(&Config { paths: Paths::TcpOnly, ..Config::default() }, is_listening);
+    }
+    network.connect(CLIENT, HOST);
+    network.call_and_run(100);
+    network.nodes[HOST].is_paused = true;
+    network.close_connections();
+    network.send_message(CLIENT, HOST, 4);
+    network.run_until(|network| network.dial_count == 2);
+    network.drop_accept_queue(HOST);
+    network.nodes[HOST].is_paused = false;
+    network.link(CLIENT, HOST).set_awaiting(true);
+    network.run_for(17_000);
+    assert_eq!((network.nodes[HOST].message_bytes, network.dial_count), (8, 3));
+}
