@@ -81,6 +81,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [multi-core-host](decisions/scheduling/multi-core-host.md) | One endpoint for all cores. Replaced by the partitions of session-ownership. |
 | [offload](decisions/scheduling/offload.md) | Bursts of handshakes run on other threads. |
 | [overload](decisions/scheduling/overload.md) | A call is refused when it would start, and only heavy callers have a queue. They then refuse their own excess. A host with a lagging socket discards old first messages. |
+| [path-of-a-packet](decisions/scheduling/path-of-a-packet.md) | A lone call went from 62,900 to 55,100 instructions, and a handoff from 179,500 to 159,400. The targets of 23,000 and 70,000 are missed. Polling idle mechanisms was about an eighth of a call, not most of it, so no pending-work bits were built. No remaining function of the library has over 3.5%. |
 | [service-order](decisions/scheduling/service-order.md) | One fixed order of work replaces the driver's time slices and weights. |
 | [session-heuristics](decisions/scheduling/session-heuristics.md) | Three heuristics were removed, eight got a test, and three are undecided. |
 | [slowest-jobs](decisions/scheduling/slowest-jobs.md) | A wide job is bound by its worker's main thread. No arrangement of threads gains a tenth more. |
