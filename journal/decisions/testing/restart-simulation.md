@@ -52,7 +52,7 @@ The lock's mutation was first not caught in 3,000 seeds, because every handler e
 
 All are fixed. The simulator also showed an older defect: a recipient reported its giver's shutdown as its own.
 
-After the fixes, one of 13,000 seeds failed, through a false report of the checker: a caller was killed before it read a refusal. Such a skip now
+After the fixes, one of 18,000 seeds (5,000 with 20 s of load, the others with 8 s) failed, through a false report of the checker: a caller was killed before it read a refusal. Such a skip now
 needs only the host's count of refusals. Six runs of 30 s on real processes passed.
 
 These cases passed on real processes: a kill at each `fsync`, `rename`, `fdatasync`, `pwrite` and `bind`; injected I/O errors; a full and a read-only
