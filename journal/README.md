@@ -433,6 +433,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [paused-peer-of-full-node](bugs/payload-memory/paused-peer-of-full-node.md) | A short pause of a caller lost its large calls at a full host |
 | [queued-result-of-dead-host](bugs/payload-memory/queued-result-of-dead-host.md) | A call whose result waited behind another from a dead host timed out late |
 | [reply-memory](bugs/payload-memory/reply-memory.md) | Results with a reference escaped their session's limit |
+| [reserved-results-of-dead-callers](bugs/payload-memory/reserved-results-of-dead-callers.md) | The reserved results of dead callers stop healthy ones |
 | [result-memory](bugs/payload-memory/result-memory.md) | Python results were copied beyond their session's share of memory |
 | [silent-peer-of-previous-release](bugs/payload-memory/silent-peer-of-previous-release.md) | A silent peer of 0.3.0 keeps the memory of its payloads |
 | [slow-caller-lock](bugs/payload-memory/slow-caller-lock.md) | One slow caller stalled every caller of an object with a lock |

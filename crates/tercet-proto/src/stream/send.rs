@@ -273,7 +273,9 @@ impl Senders {
     /// without it the session would have room for the next call, whose result would be discarded in turn.
     pub fn find_excess_result(&self, context: &StreamContext) -> Option<(ChannelId, LimitError)> {
         context.link.is_unresponsive().then_some(())?;
-        let (&channel, _) = self.payloads.iter().rfind(|(_, kind)| **kind == PayloadKind::Result)?;
+        let is_dead = context.link.is_peer_port_closed();
+        let is_discardable = |kind| kind == PayloadKind::Result || (kind == PayloadKind::ReservedResult && is_dead);
+        let (&channel, _) = self.payloads.iter().rfind(|(_, kind)| is_discardable(**kind))?;
         let (total, limit) = (self.result_bytes, context.link.config().max_buffered_bytes_per_peer);
         let is_excess =
             context.link.is_suspect() && total - self.channels.get(channel)?.compute_usage().payloads >= limit;

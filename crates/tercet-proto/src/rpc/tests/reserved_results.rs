@@ -99,6 +99,30 @@ fn keep_the_reserved_results_of_all_sessions_within_the_limit() {
     assert!((700 * KIB..=MIB).contains(&handlers.peak_bytes), "peak_bytes={}", handlers.peak_bytes);
 }
 
+fn serve_a_healthy_caller_beside_reserved_results(is_port_closed: bool) {
+    let mut handlers = Handlers::new(Config { max_buffered_bytes: MIB, ..Config::default() }, 700 * KIB);
+    let references = [CALLER, CALLEE].map(|caller| handlers.network.obtain_reference(caller, HOST));
+    handlers.start_calls(CALLER, references[0], 1);
+    handlers.network.run_for(SECOND / 10);
+    (handlers.network.isolated, handlers.network.rejected) = (Some(CALLER), is_port_closed.then_some(CALLER));
+    handlers.run_for(SECOND, true);
+    handlers.start_calls(CALLEE, references[1], 1);
+    handlers.run_for(10 * SECOND, true);
+    assert!(handlers.waiting.is_empty(), "the silent caller keeps the memory");
+}
+
+#[test]
+fn discard_the_reserved_results_of_a_caller_whose_port_is_closed() {
+    serve_a_healthy_caller_beside_reserved_results(true);
+}
+
+/// K197.
+#[test]
+#[should_panic(expected = "the silent caller keeps the memory")]
+fn serve_a_healthy_caller_beside_the_reserved_results_of_a_paused_one() {
+    serve_a_healthy_caller_beside_reserved_results(false);
+}
+
 #[test]
 fn refuse_a_reservation_that_can_never_fit_or_may_not_wait() {
     let mut handlers = Handlers::new(Config { max_buffered_bytes: 8 * MIB, ..Config::default() }, 0);

@@ -1,0 +1,14 @@
+# The reserved results of dead callers stop healthy ones
+
+**Found by** a model that killed one of three processes of 20 callers each, whose results of 900 KB were reserved on a host of 32 MiB.
+
+**Symptom.** The host started no call for 30 s, and 21 calls of the healthy process timed out.
+
+**Cause.** A reserved result was never discarded, so those of the killed callers filled the pool until their timeouts.
+
+**Fix.** It is discarded like any other once its caller's port is closed.
+
+**Remains.** Paused callers, and dead ones whose ports report nothing (K197). Granting no reservation to a suspect caller would not help, since
+the pool fills before it is suspect.
+
+**Test.** `discard_the_reserved_results_of_a_caller_whose_port_is_closed`.
