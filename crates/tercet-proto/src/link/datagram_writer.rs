@@ -104,7 +104,7 @@ impl Link {
     }
 
     /// Whether the transfer scheduler of either node paces stream bytes.
-    fn is_paced(&self, transport: &Transport) -> bool {
+    pub(super) fn is_paced(&self, transport: &Transport) -> bool {
         self.is_peer_congested || transport.transfers[Direction::Outgoing].is_congested(transport.now)
     }
 
@@ -226,8 +226,7 @@ impl Link {
         let (now, frames_end, bytes_in_flight) = (transport.now, end - TAG_BYTES, self.sender.backlog().in_datagrams);
         let defers_ack = self.can_defer_ack(end - buffer.len()) && self.has_datagram_data();
         let had_stream_data = self.sender.has_stream_data();
-        let is_free =
-            had_stream_data && self.is_paced(transport) && !transport.transfers[Direction::Outgoing].is_cpu_bound();
+        let free_bytes = if had_stream_data { self.count_free_bytes(transport) } else { 0 };
         let packet = self.begin_datagram(transport, buffer);
         let is_challenge = self.is_challenge_due(now);
         if is_challenge {
@@ -252,7 +251,7 @@ impl Link {
         while buffer.len() + MAX_FRAME_HEADER_BYTES < data_end
             && let Some(segment) = match data_end - buffer.len() {
                 length if repeats_messages => self.sender.take_message_segment(PathKind::Datagram, length),
-                length if self.has_datagram_data() => self.take_datagram_segment(length, is_free),
+                length if self.has_datagram_data() => self.take_datagram_segment(length, free_bytes),
                 _ => None,
             }
         {

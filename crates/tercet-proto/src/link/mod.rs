@@ -290,7 +290,8 @@ impl Link {
             );
             scheduler.record_transfer(transport.now, session, segment.bytes.len());
             scheduler.record_delivery(transport.now, session, segment.bytes.len());
-            if scheduler.is_cpu_bound() && channel != ChannelId::MESSAGES && !self.connection.is_connected() {
+            let is_costly = channel != ChannelId::MESSAGES && segment.offset >= token_bucket::MAX_CHEAP_STREAM_BYTES;
+            if is_costly && scheduler.is_cpu_bound() && !self.connection.is_connected() {
                 self.tokens.charge_received(transport.now, segment.bytes.len());
             }
         }

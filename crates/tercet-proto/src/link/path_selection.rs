@@ -4,12 +4,14 @@
 //! datagrams unless a connection is open. Bulk data waits for a connection, unless it gets no slot, dials fail,
 //! or connections lose it.
 
-use super::Link;
 use super::connection_path::Demand;
 use super::recovery::INITIAL_WINDOW_BYTES;
 use super::sender::BULK_BYTES;
+use super::token_bucket::MAX_CHEAP_STREAM_BYTES;
+use super::{Link, Transport};
 use crate::Time;
 use crate::packet::{ChannelId, PathKind, SegmentHeader};
+use crate::transfer::Direction;
 
 /// The round trips for which a backlog may stay in datagrams after a loss.
 const MAX_LOSSY_ROUNDS: usize = 8;
@@ -62,9 +64,18 @@ impl Link {
         has_data && (self.sender.backlog().in_datagrams < self.recovery.window || is_repair_due)
     }
 
-    /// Call it only if `has_datagram_data`. Stream bytes cost no tokens (`is_free`) while a transfer scheduler paces them
-    /// for a full link, because a connection would hide their losses from it.
-    pub(super) fn take_datagram_segment(&mut self, max_length: usize, is_free: bool) -> Option<SegmentHeader> {
+    /// Returns how many of a stream's first bytes cost no tokens. While a transfer scheduler paces them for a full link, none does,
+    /// because a connection would hide their losses from it.
+    pub(super) fn count_free_bytes(&self, transport: &Transport) -> u64 {
+        match self.is_paced(transport) {
+            false => 0,
+            true if transport.transfers[Direction::Outgoing].is_cpu_bound() => MAX_CHEAP_STREAM_BYTES,
+            true => u64::MAX,
+        }
+    }
+
+    /// Call it only if `has_datagram_data`. `free_bytes` comes from [`Self::count_free_bytes`].
+    pub(super) fn take_datagram_segment(&mut self, max_length: usize, free_bytes: u64) -> Option<SegmentHeader> {
         // A repair precedes new messages, because only one datagram may exceed a window that lost bytes fill.
         let is_stream_first = self.sender.is_stream_repair_next() && !self.sends_bulk_on_connection();
         let segment = match is_stream_first {
@@ -73,7 +84,8 @@ impl Link {
             false => self.sender.take_message_segment(PathKind::Datagram, max_length),
         };
         let segment = segment.or_else(|| self.sender.take_stream_segment(PathKind::Datagram, max_length))?;
-        if (segment.channel != ChannelId::MESSAGES && !is_free) || self.sender.has_message_backlog() {
+        if (segment.channel != ChannelId::MESSAGES && segment.offset >= free_bytes) || self.sender.has_message_backlog()
+        {
             self.tokens.consume(segment.length);
         }
         Some(segment)

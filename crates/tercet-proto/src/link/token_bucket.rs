@@ -3,6 +3,8 @@
 use crate::Time;
 
 pub(crate) const MAX_SHORT_STREAM_BYTES: u32 = 256 << 10;
+/// A stream of up to this length takes less CPU time in datagrams than on a connection.
+pub(super) const MAX_CHEAP_STREAM_BYTES: u64 = 32 << 10;
 const BYTES_PER_MICROSECOND: u128 = 1;
 
 #[derive(smart_default::SmartDefault)]

@@ -79,20 +79,25 @@ fn request_an_acknowledgement_only_at_the_end_of_a_grant() {
 #[test]
 fn move_a_series_of_short_streams_to_a_connection() {
     for (direction, sender, receiver) in [(Outgoing, HOST, CLIENT), (Incoming, CLIENT, HOST)] {
-        for (is_saturated, stream_count, expected_dials) in [(true, 20, 1), (true, 2, 0), (false, 20, 0)] {
+        for (is_saturated, stream_count, length, expected_dials) in
+            [(true, 20, 100_000, 1), (true, 2, 100_000, 0), (false, 20, 100_000, 0), (true, 100, 30_000, 0)]
+        {
             let mut network = Network::create_pair(0);
             for index in 1..=stream_count {
                 let mut link = network.link(sender, receiver);
                 let (now, transfers) = (link.now(), link.transfers().unwrap());
                 congest_link(transfers, now);
                 report_period(network.link(HOST, CLIENT).transfers().unwrap(), direction, is_saturated);
-                let channel = network.start_stream(sender, receiver, 100_000);
-                network.run_until(|network| network.nodes[receiver].stream_bytes == index * 100_000);
+                let channel = network.start_stream(sender, receiver, length);
+                network.run_until(|network| network.nodes[receiver].stream_bytes == index * length);
                 network.run_for(5);
                 network.link(sender, receiver).close_channel(ChannelKey::Send(channel));
                 network.link(receiver, sender).close_channel(ChannelKey::Recv(channel));
             }
-            assert_eq!(network.dial_count, expected_dials, "sender={sender} is_saturated={is_saturated}");
+            assert_eq!(
+                network.dial_count, expected_dials,
+                "sender={sender} is_saturated={is_saturated} length={length}"
+            );
         }
     }
 }
