@@ -99,6 +99,10 @@ impl StreamContext<'_, '_> {
         self.update_scheduler(direction, |scheduler, now, _| scheduler.is_congested(now)) == Some(true)
     }
 
+    pub(super) fn is_cpu_bound(&mut self) -> bool {
+        self.update_scheduler(Direction::Outgoing, |scheduler, _, _| scheduler.is_cpu_bound()) == Some(true)
+    }
+
     pub(super) fn report_usage(&mut self, direction: Direction, totals: usage::Usage, held: Backlog) {
         let usage = Usage {
             expected_bytes: totals.expected,
@@ -113,27 +117,18 @@ impl StreamContext<'_, '_> {
         }
     }
 
-    /// `end` is the channel's offset after `bytes`.
-    pub(super) fn write_channel(&mut self, channel: ChannelId, bytes: Bytes, end: u64, expected_length: Option<u64>) {
-        let is_long = |length: u64| length > MAX_SHORT_STREAM_BYTES.into();
-        let mut is_bulk = is_long(end) || expected_length.is_some_and(is_long);
-        let needs_ack = self.update_scheduler(Direction::Outgoing, |scheduler, now, key| {
-            scheduler.record_transfer(now, key, bytes.len());
-            is_bulk = is_bulk
-                || (expected_length.is_none() && scheduler.is_cpu_bound() && is_long(scheduler.predict_remainder(end)));
-            scheduler.needs_ack(now, key)
+    /// `min_length` is what the channel's length is known to reach.
+    pub(super) fn write_channel(&mut self, channel: ChannelId, bytes: Bytes, min_length: u64) {
+        self.update_scheduler(Direction::Outgoing, |scheduler, now, key| {
+            scheduler.record_transfer(now, key, bytes.len())
         });
         // Smaller grants indicate a rate at which datagrams cost little CPU time, and their losses are a useful signal.
-        is_bulk &= bytes.len() >= 2 * MIN_WINDOW_BYTES;
+        let is_bulk = min_length > MAX_SHORT_STREAM_BYTES.into() && bytes.len() >= 2 * MIN_WINDOW_BYTES;
         _ = self.link.schedule().map(|(link, transport)| link.prepare_write(transport, is_bulk));
         self.link.write_channel(channel, bytes);
-        if needs_ack == Some(true) {
+        if self.is_contended(Direction::Outgoing) {
             _ = self.link.schedule().map(|(link, _)| link.request_ack());
         }
-    }
-
-    pub(super) fn end_grant(&mut self) {
-        self.update_scheduler(Direction::Outgoing, TransferScheduler::end_grant);
     }
 
     fn update_scheduler<T>(

@@ -201,7 +201,6 @@ impl Senders {
         self.channels.update(channel, |stream, _| {
             if std::mem::replace(&mut stream.source, Source::Finished) != Source::Finished {
                 context.send_frame(StreamFrame::End { channel, length: stream.offset });
-                context.end_grant();
             }
         });
     }
@@ -370,7 +369,9 @@ impl Senders {
                 match stream.expected_length {
                     _ if context.is_congested(Outgoing) => share,
                     // TCP paces them, and a wait for credit would double the packets of a short stream.
-                    Some(length) if length < share && context.link.has_bulk_connection() => share,
+                    Some(length) if length < share && context.link.has_bulk_connection() && context.is_cpu_bound() => {
+                        share
+                    }
                     // It needs credit anyway, which arrives with the acknowledgement of its first datagrams.
                     Some(length) if length > share / 2 => share / 8,
                     _ => share / 2,
@@ -419,7 +420,7 @@ impl Sender {
 
     fn write(&mut self, context: &mut StreamContext, channel: ChannelId, bytes: Bytes) {
         self.offset += bytes.len() as u64;
-        context.write_channel(channel, bytes, self.offset, self.expected_length);
+        context.write_channel(channel, bytes, self.offset.max(self.expected_length.unwrap_or(0)));
     }
 }
 

@@ -34,8 +34,6 @@ pub(super) struct Flow {
     pub transferred_bytes: u64,
     /// The granted bytes that the session has not taken yet.
     pub allowance: usize,
-    /// The refunded part of its grant, which it may take again without a wait while the CPU is the bottleneck.
-    pub kept_bytes: usize,
     /// The bytes that it has taken and not transferred yet.
     pub prepaid_bytes: usize,
     pub in_flight_bytes: usize,
@@ -153,7 +151,6 @@ impl Flow {
             time: now,
             expiry: now + lifetime + 2 * self.round_trip,
         };
-        self.kept_bytes = 0;
         // A session with a series of short transfers must not stay the oldest.
         if self.request.take().is_some_and(|request| request.ends_within(byte_count)) {
             self.passed_over_at = now;

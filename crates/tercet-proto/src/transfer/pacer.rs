@@ -23,7 +23,7 @@ const GRANT_DURATION: Duration = Duration::from_micros(200);
 const MIN_GRANT_DATAGRAMS: usize = 8;
 const SHORT_QUEUE_DATAGRAMS: usize = 3;
 const DATAGRAM_DATA_BYTES: usize = 1160;
-pub(super) const MAX_GRANT_BYTES: usize = MIB;
+const MAX_GRANT_BYTES: usize = MIB;
 /// Bytes that stay in flight for this long, plus two round trips, wait for their peer and not for this node.
 const CHARGE_LIFETIME: Duration = Duration::from_millis(10);
 const FALLBACK_CHARGE_LIFETIME: Duration = Duration::from_secs(1);

@@ -1,7 +1,5 @@
 //! The order in which one partition's sessions use one direction of the node's link.
 
-mod cpu_bound;
-
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -84,6 +82,11 @@ impl TransferScheduler {
         now < self.status.congested_until
     }
 
+    #[inline]
+    pub fn is_cpu_bound(&self) -> bool {
+        self.concurrency.is_cpu_bound()
+    }
+
     pub fn in_flight_bytes(&self) -> usize {
         self.charged_bytes
     }
@@ -109,9 +112,6 @@ impl TransferScheduler {
             return usize::MAX;
         }
         if let Some(allowance @ 1..) = self.flows.get(&key).map(Flow::count_allowance) {
-            return allowance;
-        }
-        if let Some(allowance) = self.resume_grant(now, key) {
             return allowance;
         }
         self.request_grant(now, key, remaining_bytes);
@@ -167,11 +167,8 @@ impl TransferScheduler {
     pub fn report_usage(&mut self, now: Time, key: SessionKey, usage: Usage) {
         self.open_flow(now, key, usage.expected_bytes);
         if self.flows.contains_key(&key) {
-            let is_cpu_bound = self.is_cpu_bound();
             let unused_bytes = self.update_flow(now, key, |flow| {
                 let unused_bytes = flow.allowance + flow.prepaid_bytes.saturating_sub(usage.expected_bytes);
-                flow.kept_bytes =
-                    if is_cpu_bound && flow.exemption.is_none() { flow.kept_bytes + unused_bytes } else { 0 };
                 (flow.allowance, flow.prepaid_bytes) = (0, flow.prepaid_bytes.min(usage.expected_bytes));
                 (flow.is_backlogged, flow.round_trip) = (usage.is_backlogged, usage.round_trip);
                 flow.set_held_bytes(usage.held_bytes);
@@ -344,11 +341,11 @@ impl TransferScheduler {
         if self.reservation.is_none() {
             self.reservation = Some(self.update_pacer(now, |pacer| pacer.reserve_grant(now)));
         }
-        let Reservation { byte_count, start } = self.reservation.take_if(|reservation| reservation.start <= now)?;
+        let Reservation { byte_count, .. } = self.reservation.take_if(|reservation| reservation.start <= now)?;
         self.granted_at = now;
         let oldest = self.age_share.select_flow(now);
         let key = oldest.or_else(|| self.find_shortest_flow(now))?;
-        let byte_count = self.extend_grant(key, byte_count, now - start);
+        let byte_count = self.extend_grant(key, byte_count);
         let lifetime = self.status.charge_lifetime;
         let (is_by_age, allowance) = self.update_flow(now, key, |flow| {
             flow.receive_grant(now, byte_count, oldest.is_some(), lifetime);
@@ -390,9 +387,8 @@ impl TransferScheduler {
         }
     }
 
-    /// Covers a whole short transfer and the byte that finds its end, which saves credits and acknowledgements. If the CPU
-    /// is the bottleneck, a grant also covers the `idle_time` of the link.
-    fn extend_grant(&mut self, key: SessionKey, byte_count: usize, idle_time: Duration) -> usize {
+    /// Covers a whole short transfer and the byte that finds its end, which saves credits and acknowledgements.
+    fn extend_grant(&mut self, key: SessionKey, byte_count: usize) -> usize {
         let flow = &self.flows[&key];
         let is_first = flow.transferred_bytes == 0 && flow.in_flight_bytes == 0;
         let limit =
@@ -400,7 +396,6 @@ impl TransferScheduler {
         let priority = flow.priority.filter(|priority| priority.remaining_bytes < limit as u64);
         let extended = priority.map_or(0, |priority| priority.remaining_bytes as usize + 1).max(byte_count);
         let extended = extended.max(if self.status.is_fallback && flow.is_long() { FALLBACK_GRANT_BYTES } else { 0 });
-        let extended = extended.max(self.count_idle_bytes(idle_time));
         self.observations.admitted_bytes += (extended - byte_count) as isize;
         extended
     }

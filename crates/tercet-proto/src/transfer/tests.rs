@@ -503,7 +503,7 @@ fn charge_a_short_transfer_only_its_bytes() {
 }
 
 /// Returns schedulers in which `count` sessions have just requested their first grant.
-pub(crate) fn queue_sessions(count: usize, remainder: Option<u64>) -> (Transfers, Vec<SessionKey>) {
+fn queue_sessions(count: usize, remainder: Option<u64>) -> (Transfers, Vec<SessionKey>) {
     let (mut transfers, keys) = (Transfers::default(), create_keys(count));
     fill_link(&mut transfers, Outgoing);
     keys.iter().for_each(|&key| _ = transfers[Outgoing].poll_allowance(Time::ZERO, key, remainder));

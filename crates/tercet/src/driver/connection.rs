@@ -92,15 +92,7 @@ impl Connection {
         let mut budget = self.shared.gates.connections.create_budget(0);
         let mut reported_at = Time::ZERO;
         loop {
-            poll_fn(|context| {
-                let poll = socket.poll_readable(context);
-                if poll.is_pending() {
-                    reader.shrink();
-                    budget.reset(0);
-                }
-                poll
-            })
-            .await?;
+            poll_fn(|context| socket.poll_readable(context)).await?;
             budget.acquire().await;
             match socket.try_read(reader.prepare_buffer()) {
                 Ok(0) => break,
@@ -116,7 +108,10 @@ impl Connection {
                         reader.shrink();
                     }
                 }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    reader.shrink();
+                    budget.reset(0);
+                }
                 Err(error) => return Err(error),
             }
         }

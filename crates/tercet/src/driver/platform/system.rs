@@ -10,7 +10,6 @@ use bytes::BufMut;
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockRef, Socket, Type};
 use tercet_proto::Entropy;
-use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 #[cfg(target_os = "linux")]
 use tokio::time::Instant;
@@ -185,14 +184,7 @@ impl StreamSocket for TcpStream {
     }
 
     fn try_read(&self, mut buffer: &mut dyn BufMut) -> io::Result<usize> {
-        // A partial read has emptied the socket. Clearing the readiness from before it saves the read that would fail.
-        let (capacity, mut result) = (buffer.chunk_mut().len(), Err(io::ErrorKind::WouldBlock.into()));
-        _ = self.try_io(Interest::READABLE, || {
-            result = self.try_read_buf(&mut buffer);
-            let is_partial = result.as_ref().is_ok_and(|length| (1..capacity).contains(length));
-            if is_partial { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
-        });
-        result
+        self.try_read_buf(&mut buffer)
     }
 
     fn poll_write(&self, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
