@@ -95,7 +95,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | Entry | Conclusion |
 |---|---|
 | [admitted-transfers](decisions/streams/admitted-transfers.md) | Bulk data without a free slot continues in datagrams. |
-| [chunk-cost](decisions/streams/chunk-cost.md) | A node whose CPU limits its transfers now takes long grants, keeps them while a source is pending, acknowledges at their end, and moves series of short streams to connections. That saves about a quarter for streams of 100 KB, and about a tenth in a stampede. The stampede's target of 1.5 times plain TCP is still missed. |
+| [chunk-cost](decisions/streams/chunk-cost.md) | A node whose CPU limits its transfers moves series of streams over 32 KiB to connections, which saves a third for uploads of 100 KB and at most a tenth for downloads. Long grants with fewer acknowledgements gained nothing in a stampede of full size, and were removed. That stampede still misses its target of 1.5 times plain TCP. |
 | [connection-slots](decisions/streams/connection-slots.md) | The responder grants connections explicitly, so a peer can tell a queue from a dead host. Its queues are replaced by admitted-transfers. |
 | [cpu-limit](decisions/streams/cpu-limit.md) | While its threads are over 90% busy, a node runs fewer transfers at once, down to eight, and it finishes a chunk before another source produces one. For 5,000 downloads of 4 MB from one core, that cut the memory from 715 to 74 MiB and the residents' p99 from 3.7 s to 7 ms. |
 | [declared-files](decisions/streams/declared-files.md) | `with_length` and `FileOptions` replace what the library inferred from a file's age. A declared length is enforced at both ends, and travels in a frame of its own just before the message. |

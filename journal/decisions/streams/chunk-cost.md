@@ -1,9 +1,11 @@
 # What a chunk costs when the core is the limit
 
-**Conclusion.** A node whose CPU limits its transfers now takes long grants, keeps them while a source is pending, acknowledges at their end, and moves series of short streams to
-connections. That saves about a quarter for streams of 100 KB, and about a tenth in a stampede. The stampede's target of 1.5 times plain TCP is still missed.
+**Conclusion.** A node whose CPU limits its transfers moves series of streams over 32 KiB to connections, which saves a third for uploads of 100 KB and at most a tenth for downloads. Long grants with fewer acknowledgements
+gained nothing in a stampede of full size, and were removed. That stampede still misses its target of 1.5 times plain TCP.
 
-The machine was shared, with a load average of 120 to 200 on 32 cores, so the shares of a profile are more reliable than the times. The cipher's work is fixed, so a higher share means a cheaper byte.
+All changes are in "Lower the cost of streams on a node whose CPU is the bottleneck". "Remove the long grants of a busy node again" reverts those that lost.
+
+The machine was shared, with a load average of 20 to 200 on 32 cores, so only alternating runs compare.
 
 ## Problem
 
@@ -21,19 +23,43 @@ The cipher had 12% of the core, the program's source 15%, the kernel's copy and 
 
 ## Changes
 
-All but the last two apply only for 50 ms after a period in which the threads were saturated and transfers moved 50 MB/s ([CPU limit](cpu-limit.md)). The simulator reports no such period.
+The kept ones apply only for 50 ms after a period in which the threads were saturated and transfers moved 50 MB/s ([CPU limit](cpu-limit.md)). The simulator reports no such period.
 
-| Change | Why it is safe for a full link |
+| Change | Kept |
 |---|---|
-| A grant covers the link's idle time, up to 2 ms and 1 MiB | A full link has none |
-| The rest of a grant can be taken again for 10 ms and two round trips | It is refunded meanwhile |
-| Only a grant's last write requests an acknowledgement | The limits on bytes in flight still apply |
-| A stream whose predicted remainder is over 256 KiB dials with its first chunk | Only earlier than before |
-| Paced bytes cost tokens, at a sender or at a receiver | The rate then loses the datagrams' losses as a signal, as for any long transfer |
-| A stream of a known length under 128 KiB needs no credit on a connection | TCP paces it, and a congested receiver still withdraws the initial credit |
-| A partial read clears the socket's readiness | |
+| Paced bytes beyond a stream's first 32 KiB cost tokens, at a sender or at a receiver | Yes |
+| A stream of a known length under 128 KiB needs no credit on a connection | Yes |
+| A grant covers the link's idle time, up to 2 ms and 1 MiB | No |
+| The rest of a grant can be taken again for 10 ms and two round trips | No |
+| Only a grant's last write requests an acknowledgement | No |
+| A stream whose predicted remainder is over 256 KiB dials with its first chunk | No |
+| A partial read clears the socket's readiness | No; the receiver of one stream gained at most 3% |
 
-## Figures
+| `medium`: shard µs a stream, three alternating runs | Before | Kept changes | All changes, in other runs |
+|---|---|---|---|
+| `bytes=100e3` (AES-GCM on TCP: 37) | 92, 97, 84 | 79, 84, 88 | 57, 70, 72 |
+| `bytes=100e3 direction=upload` | 144, 132, 141 | 101, 80, 93 | 71, 78, 84 |
+| `bytes=16e3` | 36, 36, 33 | 32, 33, 32 | 29, 34, 30 |
+
+The later builds also have a cheaper driver, which explains the last row and may explain the first. The slowest upload took 59 to 199 ms instead of 30 to 33, which was not traced.
+Downloads gained more with all changes, and used 16 connections instead of 7 or 8. Ending a grant with its stream is the probable cause, and was not measured alone.
+
+## The stampede at full size
+
+`stampede-download.toml`, with 5,000 downloads. Plain TCP's rate in the same runs gave limits of 5.6 to 8.4 s.
+
+| | Last transfer, s | Median, as a share of it | Memory, MiB | First results' p99, ms |
+|---|---|---|---|---|
+| A slightly earlier build, three runs | 16.5, 13.5, 14.4 | 58 to 60% | 65 to 72 | 59, 32, 12 |
+| All changes, alternating with those | 19.4, 16.1 | 66 to 67% | 77 to 79 | 139, 77 |
+| The build with switches: none | 16.6 | 61% | 59 | 50 |
+| All | 17.3 | 70% | 77 | 59 |
+| All but the early dial | 17.6 | 66% | 82 | 112 |
+| Without the early dial, the longer grant and the later acknowledgement | 18.6 | 65% | 75 | 55 |
+
+Every variant with a kept grant was worse, probably because more transfers then run at once. The early dial and the longer grant were not measured without it.
+
+## Smaller runs, with all changes
 
 Two alternating runs each, of one build with switches. That build still had the first two faults under "What failed".
 
@@ -59,16 +85,19 @@ Two alternating runs each, of one build with switches. That build still had the 
 
 ## What failed
 
-- **A grant that outlived its stream.** A session passed the queue with its next stream, and the p99 of 100 KB rose from 10 to 12 ms to 25 to 29. A stream's end now ends the grant.
+- **Judging by the cipher's share of a profile of 1,000 downloads.** It rose by a tenth or more, but neither the CPU time nor the full run confirmed a gain.
+- **A grant that outlived its stream.** A session passed the queue with its next stream, and the p99 of 100 KB rose from 10 to 12 ms to 25 to 29. Ending it with the stream gave 5 to 10 ms.
 - **A kept grant that was not refunded.** Sources that stayed pending took the link's time from the others, which two existing tests showed.
 - **Keeping a grant only while its flow counts as running.** A pass of the runtime takes longer than that millisecond, so most grants were lost.
+- **Streams of 16 KB on a connection** cost 45 to 55 µs against 37 to 46 in datagrams, hence the first 32 KiB are free.
+- **The initial credit and the partial read on every node.** With both, the simulator's test of varying delay had 8.73 Mbit/s where it needs 8.8; without both it passed.
 - **Fewer transfers at once,** and 72 instead of 24 on the longer round trip, gained nothing.
 
 ## What stands in the way
 
-- **Two passes of the session for each chunk.** A source that yields before each chunk makes the runtime go round once for it. After the changes no function of ours has over 1.1%: the link has
+- **Two passes of the session for each chunk.** A source that yields before each chunk makes the runtime go round once for it. With all changes no function of ours has over 1.1%: the link has
   5%, the RPC layer 4.6%, tokio 3.4%, allocation 3.8%, streams 2.7%, the driver 3.5% and the scheduler 1.2%. Only a path from the source to the socket that bypasses the session would remove that.
-- **A chunk stays in memory until it is acknowledged.** With later acknowledgements the source's share rose from 13 or 14% to 17 to 20%, probably because it writes into colder buffers. That takes back a part of the gain.
+- **A chunk stays in memory until it is acknowledged.** With later acknowledgements the source's share rose from 13 or 14% to 17 to 20%, probably because it writes into colder buffers. That takes back what fewer acknowledgements save.
 - **The rate falls although only the core is full.** With a round trip of 2.6 ms it stayed near 300 MB/s for most of a run, with grants of 60 KB, and later reached 2.8 GB/s. The node probably measures its own delay as a queue.
   A grant of at least 1 ms gave a share of 11.4% and 12.2%, and last transfers of 4.5 and 3.6 s. It was not kept, since [long grants](transfer-rounds.md) have harmed full links.
 - **A short stream on a connection** still sends its announcement on both paths. Holding the datagram back would make a reply depend on the connection.
