@@ -126,17 +126,18 @@ mod tests {
     use super::*;
     use crate::scenario::Profile;
 
-    /// A known issue (`journal/bugs/paths-liveness/few-connections.md`).
+    /// A known issue (`journal/bugs/paths-liveness/few-connections.md`). The range starts at a failing seed, and is
+    /// short because each scenario takes seconds without optimization.
     #[test]
     #[should_panic(expected = "HandoffTimeout")]
     fn mask_blocked_datagrams_at_a_node_with_fewer_connections_than_sessions() {
-        for seed in 0..10_000 {
+        for seed in 990..1_100 {
             let mut simulation = Simulation::new(seed, false);
             let scenario = &mut simulation.world.scenario;
             if scenario.profile == Profile::MaskedFaults && scenario.network.max_latency.as_millis() >= 40 {
                 for node in &mut scenario.nodes {
                     (node.config.paths, node.config.max_connections) = (tercet_proto::Paths::TcpOnly, 1);
-                    node.partition_count = 8;
+                    node.partition_count = 32;
                 }
                 scenario.nodes[0].partition_count = 1;
                 let failure = run_simulation(&mut simulation).err().filter(|cause| cause.contains("HandoffTimeout"));

@@ -17,3 +17,16 @@ Seeds 11143961 and 11224203 fail with the same error, also with blocked datagram
 traced further.
 
 The test first pinned that seed, which any change to the simulator or to a packet's size moves. It now gives every node one connection, and stops at the first seed that fails.
+
+**The failure became rarer.** With eight partitions, none of the 418 matching scenarios of seeds 0 to 9,999 fails any more, so the test ran
+all of them, for over 7 minutes without optimization. No seed hangs: the slowest takes 0.8 s with optimization. The change that caused this was not identified.
+
+| Partitions of the other nodes, with one connection each | Scenarios | `HandoffTimeout` | `HandshakeTimeout` |
+|---|---|---|---|
+| 8 | 418 | 0 | 0 |
+| 24 | 166 | 0 | 0 |
+| 32 | 266 | 5 | 15 |
+| 64 | 18 | 1 | 10 |
+
+The test now uses 32 partitions, and scans 110 seeds from 990, which fails. Seeds 136, 152 and 990 pass with `max_connections = 1024`, so the limit is the cause.
+If a change moves the failure out of that range, a scan with `--profile simulation` finds the next seed in about a minute.
