@@ -20,3 +20,14 @@ fallback, 512 KiB in flight let about three connections send, each of which is s
 **Cost.** The median gift on that link takes 1.6 s instead of 1.4 s.
 
 **Tests.** `varying_delay_fails_no_gift_on_a_full_link` and `varying_delay_leaves_most_of_the_unscheduled_rate`.
+
+**Ten seeds were too few.** The second test required a mean of 8.8 Mbit/s over ten seeds, and failed with 8.735 at one commit. The rate had not regressed:
+
+| Commit, 400 seeds | Mean | Standard error | Standard deviation | Lowest | Seeds 0 to 9 | Seeds 0 to 99 |
+|---|---|---|---|---|---|---|
+| 78758e6c | 8.978 | 0.031 | 0.617 | 6.05 | 8.911 | 9.006 |
+| 7c56425c | 8.982 | 0.028 | 0.560 | 6.95 | 9.077 | 8.957 |
+
+The floor is one standard error of ten seeds below the mean, so about one change of the packets' timing in six failed the test. It now takes the mean of
+100 seeds with the same floor, which is three standard errors below the mean. That takes 25 s of CPU time with optimization, and over ten times as much
+without, so it runs with the optimized simulations of CI.

@@ -271,15 +271,25 @@ fn varying_delay_fails_no_gift_on_a_full_link() {
     Load::new(10, create_link(20, 5, [12, 50])).assert_success(8.0);
 }
 
-/// Without any schedule, the simulated TCP gets about 10 Mbit/s of this link.
+/// Without any schedule, the simulated TCP gets about 10 Mbit/s of this link. The rate of one seed has a standard
+/// deviation of 0.6 Mbit/s, so the mean needs many seeds (`journal/bugs/transfer-scheduler/varying-delay-rate.md`).
 #[test]
+#[ignore = "simulates 100 seeds; run with --profile simulation"]
 fn varying_delay_leaves_most_of_the_unscheduled_rate() {
-    let rates = (0..10).map(|seed_offset| {
+    const SEED_COUNT: u64 = 100;
+    const THREAD_COUNT: usize = 4;
+    let measure_rate = |seed_offset: u64| {
         let mut load = Load::new(10, create_link(20, 5, [12, 50]));
         load.plan.seed += seed_offset;
         run_simulation(load.run(true)).mbit_per_s
+    };
+    let rate_sum: f64 = std::thread::scope(|scope| {
+        let threads: [_; THREAD_COUNT] = std::array::from_fn(|index| {
+            scope.spawn(move || (index as u64..SEED_COUNT).step_by(THREAD_COUNT).map(measure_rate).sum::<f64>())
+        });
+        threads.into_iter().map(|thread| thread.join().unwrap()).sum()
     });
-    let mean = rates.sum::<f64>() / 10.0;
+    let mean = rate_sum / SEED_COUNT as f64;
     assert!(mean >= 8.8, "the mean outgoing rate is {mean} Mbit/s");
 }
 
