@@ -98,6 +98,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [chunk-cost](decisions/streams/chunk-cost.md) | A node whose CPU limits its transfers moves series of streams over 32 KiB to connections, which saves a third for uploads of 100 KB and at most a tenth for downloads. Long grants with fewer acknowledgements gained nothing in a stampede of full size, and were removed. That stampede still misses its target of 1.5 times plain TCP. |
 | [connection-slots](decisions/streams/connection-slots.md) | The responder grants connections explicitly, so a peer can tell a queue from a dead host. Its queues are replaced by admitted-transfers. |
 | [cpu-limit](decisions/streams/cpu-limit.md) | While its threads are over 90% busy, a node runs fewer transfers at once, down to eight, and it finishes a chunk before another source produces one. For 5,000 downloads of 4 MB from one core, that cut the memory from 715 to 74 MiB and the residents' p99 from 3.7 s to 7 ms. |
+| [datagram-batches](decisions/streams/datagram-batches.md) | Deciding once for a run of datagrams, at both ends, saves 16% of a shard's CPU time for downloads of 100 KB and 8% for uploads. For 16 KB, the gain is within the noise. The targets of 32 and 54 µs are missed. |
 | [declared-files](decisions/streams/declared-files.md) | `with_length` and `FileOptions` replace what the library inferred from a file's age. A declared length is enforced at both ends, and travels in a frame of its own just before the message. |
 | [disk-and-descriptors](decisions/streams/disk-and-descriptors.md) | One `fdatasync` at a time runs beside the writes, with a window that follows the disk's measured rate. One semaphore type, of which a peer gets at most twice the free permits, shares both the descriptors and the blocking threads. |
 | [foreign-delay](decisions/streams/foreign-delay.md) | A drain measures the delay that others cause, and transfers keep their own queue above it. |
@@ -411,6 +412,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [stale-blocked-address](bugs/paths-liveness/stale-blocked-address.md) | A live host was reported dead after one handshake over TCP |
 | [stale-certificates](bugs/paths-liveness/stale-certificates.md) | Stale certificates made a valid one time out |
 | [stall-as-missing-acknowledgement](bugs/paths-liveness/stall-as-missing-acknowledgement.md) | After its own pause, a host took a healthy caller for unreachable |
+| [unpolled-receiver](bugs/paths-liveness/unpolled-receiver.md) | A receiver that needed a connection was not polled |
 
 ### payload-memory
 

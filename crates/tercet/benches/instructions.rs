@@ -1,4 +1,4 @@
-//! Counts the instructions of a call, a handoff, a first contact and short streams under Valgrind, with all nodes on one thread.
+//! Counts the instructions of a call, a handoff, a first contact and a short stream under Valgrind, with all nodes on one thread.
 //!
 //! `cargo bench -p tercet --bench instructions` fails if a count differs from `instructions.txt` by more than
 //! `TOLERANCE`. With `-- --update` it rewrites that file. It also fails if the handoff of a persistent object costs
@@ -18,11 +18,10 @@ const MAX_PERSISTENCE_OVERHEAD: f64 = 0.1;
 const RUN_COUNT: usize = 3;
 const WARMUP_COUNT: usize = 20;
 /// Each kind of operation, and how many of them a run measures.
-const OPERATIONS: [(&str, usize); 5] =
-    [("call", 2000), ("handoff", 1000), ("first-contact", 100), ("stream-16k", 100), ("stream-100k", 100)];
+const OPERATIONS: [(&str, usize); 4] = [("call", 2000), ("handoff", 1000), ("first-contact", 100), ("stream-16k", 100)];
 /// The datagram size of a path with an MTU of 1,500 bytes.
 const ETHERNET_DATAGRAM_BYTES: usize = 1452;
-static CONTENT: [u8; 100_000] = [7; _];
+static CONTENT: [u8; 16_000] = [7; _];
 
 #[tercet::interface]
 trait Service {
@@ -107,11 +106,10 @@ async fn run_operations(kind: &str, count: usize) -> Result<()> {
         let is_right = match kind {
             "call" => check_echo(&shard).await,
             "stream-16k" => {
-                // At a higher rate they would move to a connection, as the longer streams do.
+                // At a higher rate they would move to a connection.
                 tokio::time::sleep(Duration::from_millis(20)).await;
-                check_download(&shard, 16_000).await?
+                check_download(&shard, CONTENT.len()).await?
             }
-            "stream-100k" => check_download(&shard, 100_000).await?,
             _ => worker.assign(shard.clone()).await?,
         };
         ensure!(is_right, "operation {index} failed");

@@ -31,7 +31,8 @@ impl Link {
             && self.connection.is_unused()
             && self.silence.is_none()
             && self.closing.is_none()
-            && !(self.sender.messages.has_data() || self.sender.has_streams() || self.sender.has_message_backlog())
+            && self.is_idle()
+            && !self.sender.has_message_backlog()
             && !(self.datagram.has_due_ping() || self.acks.is_due(transport.now));
         debug_assert!(
             !is_quiescent

@@ -53,3 +53,24 @@ fn send_a_short_stream_without_credit_on_a_connection() {
         assert_eq!(pair.sender.write(writer, length), expected);
     }
 }
+
+/// Most datagrams of a write make no acknowledgement due, so the receiver has no other reason to poll its link.
+#[test]
+fn request_a_connection_as_soon_as_received_bytes_exceed_the_tokens() {
+    let mut network = Network::create_pair(0);
+    let channel = network.start_stream(CLIENT, HOST, 0);
+    for _ in 0..50 {
+        let mut link = network.link(CLIENT, HOST);
+        let (now, transfers) = (link.now(), link.transfers().unwrap());
+        congest_link(transfers, now);
+        report_period(network.link(HOST, CLIENT).transfers().unwrap(), Incoming, true);
+        network.link(CLIENT, HOST).write_channel(channel, vec![0; 12_000].into());
+        network.run_node(CLIENT);
+        for datagram in std::mem::take(&mut network.nodes[HOST].inbox) {
+            network.nodes[HOST].inbox.push(datagram);
+            network.run_node(HOST);
+        }
+        network.run_for(1);
+    }
+    assert_eq!(network.dial_count, 1);
+}
