@@ -77,7 +77,7 @@ struct Fleet {
 impl Fleet {
     fn new(fleet_index: u32) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let first_ip = Ipv4Addr::new(127, 64, 0, 1).to_bits() + ((std::process::id() & 0xffff) << 5) + 4 * fleet_index;
+        let first_ip = Ipv4Addr::new(127, 64, 0, 1).to_bits() + ((std::process::id() & 0xffff) << 6) + 4 * fleet_index;
         let hosts: String = (0..3).map(|index| format!("{}\n", Ipv4Addr::from_bits(first_ip + index))).collect();
         fs::write(directory.path().join("hosts"), hosts).unwrap();
         Self { directory, start_at: UNIX_EPOCH.elapsed().unwrap().as_secs() + 5 }
@@ -264,7 +264,7 @@ fn fleet_reports_when_the_transfers_of_a_stampede_end() {
 
 #[test]
 fn run_list_is_queued_packed_and_merged_although_one_machine_has_no_node() {
-    let fleet = Fleet::new(6);
+    let fleet = Fleet::new(8);
     let [hosts, runs, archives] = ["hosts", "list.runs", "archives"].map(|name| fleet.directory.path().join(name));
     let ip: Ipv4Addr = fs::read_to_string(&hosts).unwrap().lines().next().unwrap().parse().unwrap();
     let roles = ["scheduler", "scheduler", "shard", "worker"].into_iter().zip(ip.to_bits()..);
