@@ -183,11 +183,12 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [files](measurements/files.md) | Early writeback hides the final `fsync`, and an immutable file saves the second read, so both cases now approach the rate of a stream from memory to memory. That rate was 57 to 89% of plain AES-GCM on TCP. In the last series a save reached 1.4x the control in the median, and an immutable file 79%; earlier series were worse. |
 | [fleet-of-version-3](measurements/fleet-of-version-3.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [fleet-of-version-4](measurements/fleet-of-version-4.md) | A fleet shows extra round trips and full links, which loopback hides. |
-| [fleet-with-bytes](measurements/fleet-with-bytes.md) | With real bytes, a job's p99 is a fifth of gRPC's and 1.4 times that of plain sockets. References survive the full `crash.toml`. A blob reaches 5,000 workers in 2.1 times one copy's time, over links that carry 1.1 copies; their machines' cores are the limit. |
+| [fleet-with-bytes](measurements/fleet-with-bytes.md) | With real bytes, a job's p99 is a fifth of gRPC's and 1.4 times that of plain sockets. References survive the full `crash.toml`. A blob reaches 5,000 workers in 2.1 times one copy's time, over links that carry 1.1 copies; their machines' cores are the limit. Both stampedes of transfers miss their limits. |
 | [fleet](measurements/fleet.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [gigabytes-tail](measurements/gigabytes-tail.md) | Up to four transfers are left to TCP, and they overflow the links' queues, which drop about 3% of all packets. Pacing even a single transfer cuts the slowdown's p99 to a half or less, but still misses the limits and costs 40 to 90% more CPU time. Only `link_mbit_per_s` turns that on (K125). |
 | [job-roofline](measurements/job-roofline.md) | A job needs one and a half round trips and four wake-ups. |
 | [known-causes](measurements/known-causes.md) | Stampedes no longer starve calls or drop a giver's replies, but a byte and a short stream still cost 2.3 to 2.6 times what they do on plain TCP, and a paced link now costs more CPU time and handoff latency than in 0.3.0. |
+| [pools-groups-and-connections](measurements/pools-groups-and-connections.md) | Four streams of one session reach 89% of AES-GCM on TCP, from 23%. A giver with 32 gifts a job doubles its rate on four cores, and a job with 4,000 references takes a quarter less. A stampede of downloads, a paced link, one stream and short downloads are unchanged. |
 | [quic-peers](measurements/quic-peers.md) | quinn 0.11 and s2n-quic-dc 0.91 run all six call and transfer scenarios of `tercet-bench`. In first runs on a shared machine, Tercet was cheaper than both in `fan_in`, level with s2n-quic-dc in `bulk`, and behind it in polling latency and behind both in `pipelined`, where they do no dispatch. |
 | [shared-cores](measurements/shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
 | [time-of-a-wide-job](measurements/time-of-a-wide-job.md) | With open sessions, the giver and then the recipient's one thread work in series, and the recipient has four fifths of the time. It almost never waits for a host. Without sessions, X25519 has 56% of the recipient's time. |

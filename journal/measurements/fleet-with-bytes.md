@@ -1,7 +1,7 @@
 # Real bytes, blobs and crashes on a fleet
 
 **Conclusion.** With real bytes, a job's p99 is a fifth of gRPC's and 1.4 times that of plain sockets. References survive the full `crash.toml`. A blob reaches 5,000
-workers in 2.1 times one copy's time, over links that carry 1.1 copies; their machines' cores are the limit.
+workers in 2.1 times one copy's time, over links that carry 1.1 copies; their machines' cores are the limit. Both stampedes of transfers miss their limits.
 
 ## Questions that one machine cannot answer
 
@@ -11,7 +11,8 @@ workers in 2.1 times one copy's time, over links that carry 1.1 copies; their ma
 4. Does a shard still grow by 394 MiB in `stampede-download.toml` with a real round trip?
 
 Each figure is one run of `workloads/fleet/main.runs`, on 112 virtual machines with 288 cores, an MTU of 60,000 and a round trip of 2.2 ms (p99 7 to 13 ms).
-Their network is a tunnel, whose CPU time is about two thirds of what the machines spend in `gigabytes.toml`. Questions 1 to 3 were measured at 41238395.
+Their network is a tunnel, whose CPU time is about two thirds of what the machines spend in `gigabytes.toml`. Questions 1 to 3 were measured at 41238395, and the last section at 7c56425c
+on other machines, with a round trip of 2.6 ms (p99 15 ms).
 
 ## `gigabytes.toml`
 
@@ -64,3 +65,26 @@ artifacts completed, and recovery took 1.4 s. Three of 216 affected jobs failed.
 
 Every recipient got the blob, which direct downloads from that shard would have sent in 60 and 133 minutes. The slowest were on machines with under 5% idle time.
 Two cores serve 6 or 66 recipients here, so this measures the CPU time of a paced byte more than the mesh.
+
+## Stampedes of transfers, and `peak.toml`
+
+| | Tercet | Plain sockets | Limit |
+|---|---|---|---|
+| `stampede-download.toml`: half; 90%; the last had finished, s | 29; 44; 48 | 24; 27; two failed | 10 to 14 for one core |
+| First result p99, ms | 590 | 2,982 | 92 |
+| Residents' p99, ms: the whole run; the stampede's calls | 53; 182 | 1,278; 1,655 | 55 |
+| The shard's memory, MiB; its connections | 341; 132 | 1,591; 5,184 | 96 |
+| Its core up to the 90%: computing; kernel; waiting for it; idle | 36%; 42%; 19%; 0% | 10%; 61%; 18%; 11% | |
+| `distant.toml`: half had finished, s | 30 | 13 | The last by 19.5 |
+| Jobs of 120 that had not finished at the end | 23 | 1 | 0 |
+| Residents' p99, ms | 58 | 3,244 | 55 |
+| The shard's link, sent; received | 48%; 48% | Full; 84% | |
+| Its core: running; withheld by the hypervisor; idle | 49%; 38%; 0% | 11%; 5%; 77% | |
+| `peak.toml`: job p50; p99, ms | 10.1; 64 | 9.0; 65 | p99 36 |
+| Call p99, ms | 42 | 51 | 19 |
+| Cores of all processes | 24.2 | 17.7 | |
+
+The answer to question 4 is yes: 339 MiB. So the lost priority of a partly written chunk was not the cause, or not the only one.
+
+In `distant.toml` the hypervisor withheld much more from Tercet's run, so the two are not comparable in time. But Tercet's shard needed half a core for half of 600 Mbit/s in each
+direction, about eight times plain TCP's CPU time for a byte. We did not profile it. The cost of small paced grants is the probable cause, as for blobs and K63.
