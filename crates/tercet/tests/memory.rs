@@ -152,7 +152,8 @@ fn idle_session_with_one_reference_takes_at_most_3_kib() {
                 references.push(client.connect(uri).await.unwrap());
             }
         }
-        sleep(Duration::from_millis(200)).await;
+        // The latest sessions are not idle at once, and their share depends on the machine's speed.
+        sleep(Duration::from_secs(2)).await;
         let session_bytes = (get_heap_bytes() - heap_before) / (2 * references.len() as i64);
         println!("{} idle sessions: {session_bytes} bytes each, as the mean of both sides", references.len());
         assert!(session_bytes <= 3072);
