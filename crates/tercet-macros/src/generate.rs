@@ -28,7 +28,7 @@ pub(crate) fn generate_interface(interface: &Interface) -> TokenStream {
 
         #[allow(dead_code, deprecated, non_camel_case_types, unused_imports, unused_mut, clippy::all)]
         const _: () = {
-            use ::tercet::__private::PlainResult as _;
+            use ::tercet::__private::{PlainArgument as _, PlainResult as _};
 
             #(#argument_structs)*
             #description
@@ -96,7 +96,7 @@ fn generate_argument_struct(method: &Method) -> TokenStream {
     let conditions = select_attributes(&method.attributes, &["cfg"]);
     let struct_name = format_argument_struct_name(method);
     let fields = method.parameters.iter().map(|parameter| {
-        let Parameter { serde_attributes, name, value_type } = parameter;
+        let Parameter { serde_attributes, name, value_type, .. } = parameter;
         let wire_name = parameter.wire_name();
         let needs_rename = name.unraw() != wire_name && parameter.find_serde_option(&["rename"]).is_none();
         let rename = needs_rename.then(|| quote!(#[serde(rename = #wire_name)]));
@@ -118,9 +118,14 @@ fn generate_stub(interface_name: &Ident, method: &Method) -> TokenStream {
     let struct_name = format_argument_struct_name(method);
     let names: Vec<_> = parameters.iter().map(|parameter| &parameter.name).collect();
     let types = parameters.iter().map(|parameter| &parameter.value_type);
+    let marks = parameters.iter().filter(|parameter| parameter.must_be_understood).map(|parameter| {
+        let (Parameter { name, value_type, .. }, sent_name) = (parameter, parameter.find_sent_name());
+        quote!(<::tercet::__private::ArgumentType<#value_type>>::is_given(&#name).then_some(#sent_name))
+    });
     quote! {
         #(#attributes)*
         pub fn #name(&self, #(#names: #types),*) -> ::tercet::Call<#result_type> {
+            let __must_understand: [::core::option::Option<&str>; _] = [#(#marks),*];
             ::tercet::Call::start(
                 &self.0,
                 ::tercet::__private::Method {
@@ -129,6 +134,7 @@ fn generate_stub(interface_name: &Ident, method: &Method) -> TokenStream {
                     returns_reference: <::tercet::__private::ResultType<#result_type>>::RETURNS_REFERENCE,
                 },
                 &#struct_name { #(#names),* },
+                ::core::iter::Iterator::flatten(::core::iter::IntoIterator::into_iter(__must_understand)),
             )
         }
     }
@@ -177,12 +183,13 @@ fn generate_dispatch_arm(interface_name: &Ident, method: &Method) -> TokenStream
     let wire_name = name.unraw().to_string();
     let struct_name = format_argument_struct_name(method);
     let fields = method.parameters.iter().map(|parameter| &parameter.name);
+    let accepted_names = method.parameters.iter().flat_map(Parameter::list_accepted_names);
     let context: Vec<_> = method.context.iter().map(|_| quote!(context)).collect();
     let encode = quote_spanned!(result_type.span()=> <::tercet::__private::ResultType<#result_type>>::encode_result);
     quote! {
         #(#conditions)*
         #wire_name => {
-            let _arguments: #struct_name = call.decode_arguments()?;
+            let _arguments: #struct_name = call.decode_arguments(|name| [#(#accepted_names),*].contains(&name))?;
             #(let #context = call.into_context();)*
             ::core::result::Result::Ok(::tercet::__private::Handler::new(#is_concurrent, async move {
                 #encode(&<__Object as #interface_name>::#name(&_object, #(#context,)* #(_arguments.#fields),*).await)

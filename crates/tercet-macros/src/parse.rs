@@ -31,6 +31,7 @@ pub(crate) struct Method {
 
 pub(crate) struct Parameter {
     pub serde_attributes: Vec<Attribute>,
+    pub must_be_understood: bool,
     pub name: Ident,
     pub value_type: Type,
 }
@@ -38,8 +39,24 @@ pub(crate) struct Parameter {
 impl Parameter {
     /// The key that the host reads in the argument map. Marking a parameter as unused does not change it.
     pub fn wire_name(&self) -> String {
+        self.find_key("deserialize")
+    }
+
+    /// The key that the caller writes.
+    pub fn find_sent_name(&self) -> String {
+        self.find_key("serialize")
+    }
+
+    /// The keys whose values reach this parameter.
+    pub fn list_accepted_names(&self) -> Vec<String> {
+        let aliases = self.list_serde_options().filter(|option| option.path().is_ident("alias")).filter_map(find_text);
+        let name = self.find_described_name().filter(|name| !name.is_empty());
+        name.map_or(Vec::new(), |name| aliases.chain([name]).collect())
+    }
+
+    fn find_key(&self, direction: &str) -> String {
         let find_name = |option: Meta| match option {
-            Meta::List(list) => find_text(list_options(&list).find(|inner| inner.path().is_ident("deserialize"))?),
+            Meta::List(list) => find_text(list_options(&list).find(|inner| inner.path().is_ident(direction))?),
             option => find_text(option),
         };
         match self.find_serde_option(&["rename"]).map(find_name) {
@@ -57,8 +74,11 @@ impl Parameter {
 
     /// Serde reports the errors in its attributes.
     pub fn find_serde_option(&self, names: &[&str]) -> Option<Meta> {
-        let lists = self.serde_attributes.iter().filter_map(|attribute| attribute.meta.require_list().ok());
-        lists.flat_map(list_options).find(|option| names.iter().any(|name| option.path().is_ident(name)))
+        self.list_serde_options().find(|option| names.iter().any(|name| option.path().is_ident(name)))
+    }
+
+    fn list_serde_options(&self) -> impl Iterator<Item = Meta> {
+        self.serde_attributes.iter().filter_map(|attribute| attribute.meta.require_list().ok()).flat_map(list_options)
     }
 
     fn is_context(&self) -> bool {
@@ -173,11 +193,23 @@ fn parse_parameter(input: PatType) -> Result<Parameter> {
         }
         other => return Err(Error::new_spanned(other, "arguments are sent by name; use a plain identifier")),
     };
-    if let Some(attribute) = input.attrs.iter().find(|attribute| !attribute.path().is_ident("serde")) {
-        return Err(Error::new_spanned(attribute, "a parameter accepts only `#[serde(...)]` attributes"));
+    let (serde_attributes, marks): (Vec<_>, Vec<_>) =
+        input.attrs.into_iter().partition(|attribute| attribute.path().is_ident("serde"));
+    if let Some(attribute) =
+        marks.iter().find(|mark| !matches!(&mark.meta, Meta::Path(path) if path.is_ident("must_understand")))
+    {
+        return Err(Error::new_spanned(attribute, "a parameter accepts only `#[serde(...)]` and `#[must_understand]`"));
     }
     check_type(&input.ty)?;
-    Ok(Parameter { serde_attributes: input.attrs, name, value_type: *input.ty })
+    let parameter = Parameter { serde_attributes, must_be_understood: !marks.is_empty(), name, value_type: *input.ty };
+    let is_unnamed =
+        parameter.is_context() || parameter.find_serde_option(&["flatten", "skip", "skip_serializing"]).is_some();
+    match marks.first() {
+        Some(mark) if is_unnamed => {
+            Err(Error::new_spanned(mark, "`#[must_understand]` needs an argument that is sent under its own name"))
+        }
+        _ => Ok(parameter),
+    }
 }
 
 fn reject_generics(generics: &Generics, subject: &str) -> Result<()> {

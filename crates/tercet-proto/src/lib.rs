@@ -45,7 +45,7 @@ pub use config::{Config, ConfigError, Paths};
 pub use crypto::Entropy;
 pub use error::*;
 pub use features::Features;
-pub use handshake::{HandshakeJob, HandshakeOutput, PeerFilter, is_first_message};
+pub use handshake::{HandshakeJob, HandshakeOutput, Introduction, PeerFilter, is_first_message};
 pub use identity::{NodeId, NodeKey, ObjectId};
 pub use io::*;
 pub use lazy::RacyLazy;

@@ -41,6 +41,7 @@ pub fn enable_call_interception() {
 pub struct RemoteMethod {
     pub target: Py<Reference>,
     pub name: String,
+    pub must_understand: Vec<String>,
 }
 
 #[pymethods]
@@ -70,12 +71,23 @@ impl RemoteMethod {
         let (call, result) = target.call_dynamic_pipelined(&self.name, self.convert_arguments(positional, arguments)?);
         Ok((Call::create(positional.py(), &self.name, call)?, result.into()))
     }
+
+    /// Returns the same method, whose calls are not executed by a host that lacks one of the parameters `names`.
+    /// A call in which those arguments are absent or None is not affected.
+    #[pyo3(signature = (*names))]
+    fn must_understand(&self, py: Python<'_>, mut names: Vec<String>) -> Self {
+        names.extend_from_slice(&self.must_understand);
+        Self { target: self.target.clone_ref(py), name: self.name.clone(), must_understand: names }
+    }
 }
 
 impl RemoteMethod {
     /// Returns the reference, with the metadata of a new call.
     fn prepare_target(&self, py: Python<'_>) -> PyResult<tercet::Reference> {
-        let target = self.target.get().clone_inner()?;
+        let mut target = self.target.get().clone_inner()?;
+        if !self.must_understand.is_empty() {
+            target = target.with_must_understand(&self.must_understand);
+        }
         let metadata = intercept_call(py, &self.name, self.target.get().metadata.clone())?;
         Ok(metadata.into_iter().fold(target, |target, (key, value)| target.with_metadata(key, value)))
     }

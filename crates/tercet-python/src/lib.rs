@@ -18,6 +18,7 @@ mod messages;
 mod node;
 mod notifier;
 mod operation;
+mod peer_filter;
 mod pending_result;
 mod poll_slot;
 mod received_value;

@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::RwLock;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use pyo3::types::PyTuple;
@@ -22,6 +21,7 @@ use crate::exit::{call_python, collect_elements, extract_path, is_exiting};
 use crate::fork::ProcessLocal;
 use crate::loading::{LoadQueue, parse_object_key};
 use crate::operation::{NONE, Operation};
+use crate::peer_filter::PeerSets;
 use crate::received_value::ReceivedValue;
 use crate::reconnecting::Reconnecting;
 use crate::reference::Reference;
@@ -43,8 +43,14 @@ pub struct NativeNode {
     pub stopped: ProcessLocal<CancellationToken>,
     /// Its receivers are dropped once the hosted objects are.
     pub shutdown_guards: ProcessLocal<watch::Sender<()>>,
-    /// The peer filter runs on Rust threads, so it consults a set instead of a Python function.
-    allowed_peers: Option<Arc<RwLock<HashSet<NodeId>>>>,
+    peer_sets: Option<Arc<PeerSets>>,
+}
+
+impl NativeNode {
+    fn get_peer_sets(&self) -> Result<&PeerSets, Error> {
+        self.inner.get()?;
+        self.peer_sets.as_deref().ok_or(Error::Usage("the node was started without allowed_peers or trusted_givers"))
+    }
 }
 
 #[pymethods]
@@ -59,6 +65,7 @@ impl NativeNode {
         config: Option<&Bound<'_, PyAny>>,
         name: Option<String>,
         allowed_peers: Option<&Bound<'_, PyAny>>,
+        trusted_givers: Option<&Bound<'_, PyAny>>,
         blob_config: Option<&BlobConfig>,
         state_directory: Option<&Bound<'_, PyAny>>,
         has_object_loader: bool,
@@ -67,9 +74,10 @@ impl NativeNode {
         if let Some(name) = name {
             builder = builder.name(name);
         }
-        let allowed_peers = allowed_peers.map(parse_node_ids).transpose()?.map(|ids| Arc::new(RwLock::new(ids)));
-        if let Some(ids) = allowed_peers.clone() {
-            builder = builder.peer_filter(move |id| ids.read().contains(&id));
+        let [allowed_peers, trusted_givers] = [allowed_peers, trusted_givers].map(|ids| ids.map(parse_node_ids).transpose());
+        let peer_sets = PeerSets::new(allowed_peers?, trusted_givers?).map(Arc::new);
+        if let Some(sets) = peer_sets.clone() {
+            builder = builder.introduction_filter(move |introduction| sets.allows(introduction));
         }
         if let Some(listen) = listen {
             let address = listen
@@ -106,7 +114,7 @@ impl NativeNode {
             load_queue: ProcessLocal::new(load_queue),
             stopped: ProcessLocal::new(CancellationToken::new()),
             shutdown_guards: ProcessLocal::new(watch::Sender::new(())),
-            allowed_peers,
+            peer_sets,
         })
     }
 
@@ -116,10 +124,12 @@ impl NativeNode {
     }
 
     fn set_allowed_peers(&self, node_ids: &Bound<'_, PyAny>) -> PyResult<()> {
-        self.inner.get()?;
-        let allowed_peers =
-            self.allowed_peers.as_ref().ok_or(Error::Usage("the node was started without allowed_peers"))?;
-        *allowed_peers.write() = parse_node_ids(node_ids)?;
+        *self.get_peer_sets()?.allowed_peers.write() = parse_node_ids(node_ids)?;
+        Ok(())
+    }
+
+    fn set_trusted_givers(&self, node_ids: &Bound<'_, PyAny>) -> PyResult<()> {
+        *self.get_peer_sets()?.trusted_givers.write() = parse_node_ids(node_ids)?;
         Ok(())
     }
 

@@ -181,7 +181,7 @@ impl Reference {
     }
 
     fn __getitem__(this: Py<Self>, name: String) -> RemoteMethod {
-        RemoteMethod { target: this, name }
+        RemoteMethod { target: this, name, must_understand: Vec::new() }
     }
 
     fn __getattr__(this: Py<Self>, name: String) -> PyResult<RemoteMethod> {

@@ -68,6 +68,15 @@ def test_documented_example_uploads_its_source():
     assert example.read_text() in (PACKAGE_DIRECTORY / "../../docs/python.md").read_text()
 
 
+class Recipient:
+    @tercet.method
+    async def use(self, service: tercet.Reference) -> object:
+        try:
+            return await service.echo(value="accepted")
+        except tercet.NotExecutedError as error:
+            return str(error)
+
+
 async def test_allowed_peers_can_change(client: tercet.Node) -> None:
     async with tercet.Node("127.0.0.1:0", allowed_peers=[]) as host:
         uri = host.publish("service", host.host(Service()))
@@ -77,6 +86,24 @@ async def test_allowed_peers_can_change(client: tercet.Node) -> None:
         assert await (await client.connect(uri)).echo(value=1) == 1
     with pytest.raises(ValueError, match="without allowed_peers"):
         client.set_allowed_peers([])
+
+
+async def test_trusted_giver_admits_its_recipient(client: tercet.Node) -> None:
+    async with tercet.Node("127.0.0.1:0", trusted_givers=[]) as host, tercet.Node("127.0.0.1:0") as worker:
+        uri = host.publish("service", host.host(Service()))
+        host.set_allowed_peers([client.id])
+        service = await client.connect(uri)
+        recipient = await client.connect(worker.publish("recipient", worker.host(Recipient())))
+        assert "peer_filter" in await recipient.use(service=service)
+        host.set_trusted_givers([client.id])
+        assert await recipient.use(service=service) == "accepted"
+
+
+async def test_host_refuses_an_unknown_argument_that_must_be_understood(service: tercet.Reference) -> None:
+    echo = service.echo.must_understand("value", "offset")
+    assert (await echo(value=1), await echo(value=2, offset=None), await service.echo(value=3, offset=8)) == (1, 2, 3)
+    with pytest.raises(tercet.NotExecutedError, match='no parameter "offset"'):
+        await echo(value=4, offset=8)
 
 
 async def test_handle_follows_a_host_that_drains_and_restarts(tmp_path: Path, client: tercet.Node) -> None:

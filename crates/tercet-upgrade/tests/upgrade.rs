@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::{join_all, try_join_all};
-use tercet::{AdministrationRef, Config, Node, TimingPhase, TimingTotals, Uri};
+use tercet::{AdministrationRef, CallError, Config, Node, Reference, TimingPhase, TimingTotals, Uri, Value};
 use tercet_upgrade::{PeerRef, Scenario};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
@@ -163,5 +163,21 @@ async fn monitor_a_node_of_the_previous_release() -> Result<()> {
     assert!(!timings.get(TimingPhase::Unknown).is_zero() && timings.get(TimingPhase::Network).is_zero(), "{timings}");
     assert_eq!(administration.peers().await?[0].node_id, node.id());
     assert_eq!((node.peers()[0].release.as_str(), node.peers()[0].features.len()), ("0.3.0", 0));
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release; run scripts/check-upgrade"]
+async fn no_release_ignores_an_argument_that_must_be_understood() -> Result<()> {
+    for (release, expected) in [(Release::Previous, "runs Tercet 0.3.0"), (Release::Current, "no parameter")] {
+        let process = Process::start(release, 1, "127.77.200.1:0").await?;
+        let peer: Reference = Node::builder().start().await?.connect(&process.uri).await?;
+        let arguments = || Value::from_fields([("since", Value::from(8))]);
+        let outcome = peer.with_must_understand(["since"]).call_dynamic("count_logs", arguments()).await;
+        let is_refused =
+            matches!(&outcome, Err(CallError::NotExecuted(reason)) if reason.to_string().contains(expected));
+        ensure!(is_refused, "{release:?} answered {outcome:?}");
+        ensure!(peer.call_dynamic("count_logs", arguments()).await? == Value::from(0), "{release:?} has logs");
+    }
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
-use tercet_proto::{Endpoint, MAX_NAME_BYTES, PeerFilter, Time};
+use tercet_proto::{Endpoint, Introduction, MAX_NAME_BYTES, PeerFilter, Time};
 use tokio::net::ToSocketAddrs;
 
 use crate::driver::platform::{Platform, Sockets, list_interface_ips};
@@ -155,6 +155,19 @@ impl NodeBuilder {
     /// The filter runs during each handshake, before the node keeps any state for the peer, and must not block. A panic
     /// refuses the peer. Established sessions are not checked again; see [`Node::evict`].
     pub fn peer_filter(self, filter: impl Fn(NodeId) -> bool + Send + Sync + 'static) -> Self {
+        self.introduction_filter(move |introduction| filter(introduction.peer))
+    }
+
+    /// Sets a [`peer_filter`](Self::peer_filter) that also sees the giver whose gift has led to the handshake. A shard can
+    /// thus accept whichever worker a known scheduler introduces. Each of the two methods replaces the other's filter.
+    ///
+    /// ```
+    /// # let schedulers = std::collections::HashSet::<tercet::NodeId>::new();
+    /// let builder = tercet::Node::builder().introduction_filter(move |introduction| {
+    ///     schedulers.contains(&introduction.peer) || introduction.giver.is_some_and(|id| schedulers.contains(&id))
+    /// });
+    /// ```
+    pub fn introduction_filter(self, filter: impl Fn(Introduction) -> bool + Send + Sync + 'static) -> Self {
         Self { peer_filter: Some(PeerFilter::new(filter)), ..self }
     }
 

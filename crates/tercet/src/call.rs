@@ -16,7 +16,7 @@ use tercet_proto::{CallId, MethodName, OutgoingCall, Prerequisite};
 use crate::attempt::AttemptShare;
 use crate::context::{CallLifetime, NestedCall};
 use crate::driver::CallTimer;
-use crate::payload::{Encoded, Received};
+use crate::payload::{Encoded, Received, must_understand};
 use crate::prerequisites::{CallScope, PipelineFailure};
 use crate::telemetry::Observation;
 use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, Remote, Timings, UnknownReason};
@@ -55,8 +55,14 @@ pub struct Method {
 
 impl<T> Call<T> {
     #[doc(hidden)]
-    pub fn start(target: &Reference, method: Method, arguments: &impl Serialize) -> Self {
-        Self { inner: UntypedCall::start(target, method, Encoded::new(arguments)), result_type: PhantomData }
+    pub fn start<'a>(
+        target: &Reference,
+        method: Method,
+        arguments: &impl Serialize,
+        must_understand: impl IntoIterator<Item = &'a str>,
+    ) -> Self {
+        let arguments = Encoded::encode_arguments(arguments, must_understand);
+        Self { inner: UntypedCall::start(target, method, arguments), result_type: PhantomData }
     }
 
     /// Replaces [`Config::call_timeout`](crate::Config::call_timeout) for this call. For a call with streams, it limits
@@ -389,7 +395,7 @@ impl UntypedCall {
         if let (Some(observation), Ok(reply)) = (&self.observation, &reply) {
             reply.observe_attachments(observation.trace());
         }
-        let result = reply.and_then(|reply| {
+        let result = reply.map_err(must_understand::explain_refusal).and_then(|reply| {
             decode(reply).map_err(|message| CallError::OutcomeUnknown(UnknownReason::InvalidResult(message)))
         });
         if let Some(observation) = self.observation.take() {

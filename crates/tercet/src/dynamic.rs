@@ -88,7 +88,8 @@ pub trait DynamicObject: Send + Sync + 'static {
     /// concurrent method then delays later calls until [`Context::unblock_queue`], so that it can still be refused.
     const DEFERS_START: bool = false;
 
-    /// Describes the object. It is called once, when the object is hosted, and decides which methods are concurrent.
+    /// Describes the object. It is called once, when the object is hosted, and decides which methods are concurrent
+    /// and which arguments a caller can mark as `must_understand`.
     fn describe(&self) -> InterfaceDescription;
 
     /// Runs one call.
@@ -115,8 +116,11 @@ impl Reference {
                 return Ok(Handler::new(true, std::future::ready(encode_result(&description, false))));
             }
             let (object, name) = (object.clone(), call.method.to_owned());
-            let is_concurrent = description.methods.iter().any(|method| method.is_concurrent && method.name == name);
-            let (arguments, context) = (call.decode_arguments()?, call.into_context());
+            let method = description.methods.iter().find(|method| method.name == name);
+            let is_concurrent = method.is_some_and(|method| method.is_concurrent);
+            let parameters = method.map_or(&[][..], |method| &method.parameters);
+            let has_parameter = |name: &str| parameters.iter().any(|parameter| parameter.name == name);
+            let (arguments, context) = (call.decode_arguments(has_parameter)?, call.into_context());
             Ok(Handler::new(is_concurrent && !T::DEFERS_START, async move {
                 let result = object.call(context, &name, arguments).await?;
                 encode_result(&result, is_pipeline_target(&result))
@@ -145,6 +149,12 @@ impl Reference {
         (call, reference)
     }
 
+    /// Returns a clone whose dynamic calls treat the arguments `names` as [`#[must_understand]`](crate::interface#evolution).
+    /// A call in which they are absent or `Null` is not affected.
+    pub fn with_must_understand(&self, names: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        self.with_options(|options| options.must_understand.extend(names.into_iter().map(Into::into)))
+    }
+
     /// Asks the object for its interface.
     ///
     /// This is a call of the method `$describe`, which a [`Grant`](crate::Grant) with a method set must include.
@@ -153,7 +163,9 @@ impl Reference {
     }
 
     fn start_dynamic_call<T>(&self, name: &str, arguments: &Value, returns_reference: bool) -> Call<T> {
-        Call::start(self, Method { interface: "", name: name.into(), returns_reference }, arguments)
+        let is_given = |name: &&str| arguments.get(name).is_some_and(|value| *value != Value::Null);
+        let must_understand = self.options().must_understand.iter().map(String::as_str).filter(is_given);
+        Call::start(self, Method { interface: "", name: name.into(), returns_reference }, arguments, must_understand)
     }
 }
 

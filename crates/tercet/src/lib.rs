@@ -144,13 +144,24 @@ pub use telemetry::{ParseTraceContextError, StreamTracker, TraceContext};
 /// |---|---|---|
 /// | Add an `Option` or `#[serde(default)]` argument or field | The default is used | The value is ignored |
 /// | Add another argument | [`RejectReason::InvalidArguments`] | The value is ignored |
+/// | Add a `#[must_understand]` argument | As above | [`RejectReason::InvalidArguments`], unless it is `None` |
 /// | Add a method | No effect | [`RejectReason::UnknownMethod`] |
 /// | Reorder methods, arguments or fields | No effect | No effect |
 ///
+/// Mark an argument that changes what a call means, so that no host runs the call without it. A host of release 0.3.0
+/// refuses such a call even if its interface has the parameter.
+///
+/// ```
+/// #[tercet::interface]
+/// pub trait Store {
+///     async fn read_blob(&self, name: String, #[must_understand] offset: Option<u64>) -> Vec<u8>;
+/// }
+/// ```
+///
 pub use tercet_macros::interface;
 pub use tercet_proto::{
-    Address, CallError, Certificate, Config, ConfigError, Counters, Grant, Limit, LimitError, NodeId, NodeKey,
-    ObjectId, ObjectKey, ObjectKeyError, Operation, PROTOCOL_VERSION, ParseError, Paths, PeerDescription,
+    Address, CallError, Certificate, Config, ConfigError, Counters, Grant, Introduction, Limit, LimitError, NodeId,
+    NodeKey, ObjectId, ObjectKey, ObjectKeyError, Operation, PROTOCOL_VERSION, ParseError, Paths, PeerDescription,
     PeerStatistics, QueueTimeout, ReferenceError, ReferenceState, RejectReason, RequestError, SessionError, Statistics,
     StreamError, TimingPhase, TimingSum, TimingTotals, Timings, UnknownReason, Uri,
 };

@@ -150,9 +150,12 @@ pub struct IncomingCall<'a> {
 }
 
 impl IncomingCall<'_> {
-    /// Takes and decodes the arguments.
-    pub fn decode_arguments<T: DeserializeOwned>(&mut self) -> Result<T, RequestError> {
-        std::mem::take(&mut self.arguments).decode_arguments().map_err(RequestError::InvalidArguments)
+    /// Takes and decodes the arguments. Fails if the caller requires a parameter for which `has_parameter` is false.
+    pub fn decode_arguments<T: DeserializeOwned>(
+        &mut self,
+        has_parameter: impl Fn(&str) -> bool,
+    ) -> Result<T, RequestError> {
+        std::mem::take(&mut self.arguments).decode_arguments(has_parameter).map_err(RequestError::InvalidArguments)
     }
 
     /// Creates the handler's context.

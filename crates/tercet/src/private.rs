@@ -42,3 +42,22 @@ pub trait PlainResult {
 }
 
 impl<T> PlainResult for ResultType<T> {}
+
+/// Tells whether a `#[must_understand]` argument has a value. An `Option` has the inherent function, which takes
+/// precedence over that of [`PlainArgument`].
+pub struct ArgumentType<T>(PhantomData<T>);
+
+impl<T> ArgumentType<Option<T>> {
+    pub fn is_given(value: &Option<T>) -> bool {
+        value.is_some()
+    }
+}
+
+/// The function of [`ArgumentType`] for other types.
+pub trait PlainArgument<T> {
+    fn is_given(_: &T) -> bool {
+        true
+    }
+}
+
+impl<T> PlainArgument<T> for ArgumentType<T> {}

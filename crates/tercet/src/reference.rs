@@ -40,6 +40,8 @@ pub(crate) struct ReferenceOptions {
     /// Present if it is the pipelined reference of a nested call, or derives from one.
     pub pipeline_failure: Option<crate::prerequisites::PipelineFailure>,
     pub metadata: Metadata,
+    /// The arguments that the host of a dynamic call must not ignore.
+    pub must_understand: Vec<String>,
     pub grant: Grant,
     /// Present if `grant` names a method that the interface lacks.
     pub grant_error: Option<Box<ReferenceError>>,

@@ -18,6 +18,8 @@ use crate::{Address, NodeId, SessionId};
 pub(crate) struct Agreement {
     pub id: SessionId,
     pub node_id: NodeId,
+    /// What the peer filter has seen.
+    pub giver: Option<NodeId>,
     /// Where the peer's handshake message came from.
     pub source: Source,
     /// Where this node can dial the peer. An initiator also sends its datagrams there.

@@ -10,10 +10,10 @@ use super::noise::{self, Ephemeral, Noise};
 use super::packet::{Fingerprint, FirstMessage, Header};
 use super::parameters::{Answer, Parameters, Refusal};
 use super::{Agreement, LocalNode, Role, Ticket};
-use crate::Time;
 use crate::crypto::{self, KeyPair, Secret, Tag};
 use crate::packet::Source;
 use crate::wire::Wire;
+use crate::{NodeId, Time};
 
 /// What the RPC layer knows about a credential.
 #[derive(Clone, Copy)]
@@ -24,6 +24,10 @@ pub(crate) struct Authorization {
     pub class: u64,
     /// The silence that the initiator expects, as in its `Credential`.
     pub expected_delay: Duration,
+    /// For the peer filter.
+    pub giver: Option<NodeId>,
+    /// The credential is a certificate past its expiry, so its giver no longer vouches for the initiator.
+    pub is_expired: bool,
 }
 
 /// A first message whose credential was checked.
@@ -118,17 +122,18 @@ impl Attempt {
         let packet_length = self.message.len() + self.continuations.iter().map(Vec::len).sum::<usize>();
         let role = Role::Responder { response: buffer[..].into(), early_bytes, packet_length };
         let ticket = Some(Ticket { secret, expiry: ticket_expiry, session: Some(id), peer: None });
-        Ok(Agreement { id, node_id: *node_id, source, dial_address, role, remote, secrets, ticket })
+        let giver = self.authorization.and_then(|authorization| authorization.giver);
+        Ok(Agreement { id, node_id: *node_id, giver, source, dial_address, role, remote, secrets, ticket })
     }
 
     fn find_refusal(&self, node: &LocalNode, local: &Parameters, remote: &Parameters) -> Option<Refusal> {
-        if !node.allows_peer(self.message.initiator) {
-            Some(Refusal::PeerFilter)
-        } else if local.versions.negotiate(remote.versions).is_none() {
-            Some(Refusal::NoCommonVersion(local.versions.latest))
-        } else {
-            let Parameters { incarnation, clock, .. } = *local;
-            self.authorization.is_none().then_some(Refusal::InvalidCredential { incarnation, clock })
+        if local.versions.negotiate(remote.versions).is_none() {
+            return Some(Refusal::NoCommonVersion(local.versions.latest));
         }
+        // Another certificate may admit the initiator, so a refusal of this one must not fail those.
+        let invalid = Refusal::InvalidCredential { incarnation: local.incarnation, clock: local.clock };
+        let Some(Authorization { giver, is_expired, .. }) = self.authorization else { return Some(invalid) };
+        let refusal = if is_expired { invalid } else { Refusal::PeerFilter };
+        (!node.allows_peer(self.message.initiator, giver)).then_some(refusal)
     }
 }

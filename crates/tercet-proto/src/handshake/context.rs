@@ -11,7 +11,7 @@ use super::candidates::AddressTable;
 use super::ephemeral::SpareKeys;
 use super::parameters::{AddressList, HostLimits, Parameters, Versions};
 use super::tickets::{Side, Ticket, TicketStore};
-use super::{Credential, PeerFilter};
+use super::{Credential, Introduction, PeerFilter};
 use crate::crypto::{self, Entropy, KeyPair, Secret, Tag};
 use crate::features::Release;
 use crate::identity::Incarnation;
@@ -53,9 +53,9 @@ impl LocalNode {
     }
 
     /// Runs the application's peer filter, if there is one.
-    pub(super) fn allows_peer(&self, peer: NodeId) -> bool {
+    pub(super) fn allows_peer(&self, peer: NodeId, giver: Option<NodeId>) -> bool {
         let filter = self.lock_filter().clone();
-        filter.is_none_or(|filter| filter.allows(peer))
+        filter.is_none_or(|filter| filter.allows(Introduction { peer, giver }))
     }
 
     pub(super) fn create_parameters(&self, now: Time, session: SessionId) -> Parameters {

@@ -199,7 +199,9 @@ impl Initiator {
                 let early_byte_count = self.request.count_early_bytes(continuation_count);
                 let role = Role::Initiator { early_byte_count, alternatives };
                 let (id, node_id, ticket) = (self.request.id, self.request.host, Some(ticket));
-                let mut agreement = Agreement { id, node_id, source, dial_address, role, remote, secrets, ticket };
+                let giver = self.request.credential.giver;
+                let mut agreement =
+                    Agreement { id, node_id, giver, source, dial_address, role, remote, secrets, ticket };
                 agreement.record_completion(context, mode);
                 self.outcome = Some(Outcome::Established(agreement));
             }

@@ -34,6 +34,6 @@ pub(crate) use self::job::JobOutput;
 pub use self::job::{HandshakeJob, HandshakeOutput};
 pub use self::packet::is_first_message;
 pub(crate) use self::packet::{Credential, parse_answer};
-pub use self::peer_filter::PeerFilter;
+pub use self::peer_filter::{Introduction, PeerFilter};
 pub(crate) use self::responder::{Responder, ResponderEvent};
 pub(crate) use self::tickets::{Side, Ticket};

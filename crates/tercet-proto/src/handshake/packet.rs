@@ -58,6 +58,8 @@ pub(crate) struct Credential {
     pub expected_delay: Duration,
     /// The only incarnation of the host that accepts it, if there is one.
     pub host_incarnation: Option<Incarnation>,
+    /// For the initiator's peer filter.
+    pub giver: Option<NodeId>,
 }
 
 /// Inside the Noise payload, it tells a packet that was altered in transit from an invalid credential.

@@ -92,7 +92,7 @@ impl Request {
     }
 
     fn seal_message(&self, secret: &Secret, ephemeral: Ephemeral, key: Option<KeyPair>, ticket_expiry: Time) -> Step {
-        if !self.is_allowed && !self.node.allows_peer(self.host) {
+        if !self.is_allowed && !self.node.allows_peer(self.host, self.credential.giver) {
             return Step::PeerNotAllowed;
         }
         let (initiator, mode) = (self.node.key.id(), if key.is_some() { Mode::Full } else { Mode::Resumed });

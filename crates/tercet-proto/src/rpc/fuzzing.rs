@@ -70,7 +70,8 @@ pub fn redeem_group(recipient: &mut Endpoint, first: Certificate, others: Vec<Ce
     let ids =
         Vec::from_iter((0..=others.len()).map(|_| tables.create_reference(SessionKey::LOOPBACK, State::Promised)));
     let siblings = others.into_iter().map(|other| Member::new(other.claims, other.mac)).collect();
-    let group = Arc::new(HeldGroup { group: CertificateGroup { first, siblings }, references: ids.clone() });
+    let group =
+        Arc::new(HeldGroup { group: CertificateGroup { first, siblings }, references: ids.clone(), giver_id: None });
     (0..).zip(&ids).for_each(|(index, &id)| tables.set_member(id, group.clone(), index, None));
     ids
 }

@@ -34,6 +34,7 @@ class Node:
             for methods that have waited 1 s for peers, up to 1,024 in all.
         name: The node's name in logs and `tercet top`.
         allowed_peers: IDs of the only nodes with which this one has sessions, whichever dials. Default: any node.
+        trusted_givers: IDs of further allowed nodes, whose gifts also admit the nodes that they introduce.
         blob_config: The node's location, upload limit and other settings for blobs.
         state_directory: Lets the node host persistent objects. It needs a stored `key`. The constructor blocks while
             another node has locked the directory, and raises `OSError` if it stays locked or cannot be used.
@@ -51,6 +52,7 @@ class Node:
         max_handler_threads: int | None = None,
         name: str | None = None,
         allowed_peers: Iterable[str] | None = None,
+        trusted_givers: Iterable[str] | None = None,
         blob_config: BlobConfig | None = None,
         state_directory: str | os.PathLike[str] | None = None,
         object_loader: Callable[["Node", str], object] | None = None,
@@ -62,7 +64,7 @@ class Node:
         else:
             self._executor = ThreadPool(max_handler_threads)
         self._node = NativeNode(
-            listen, advertise, key, config, name, allowed_peers, blob_config, state_directory, loader is not None
+            listen, advertise, key, config, name, allowed_peers, trusted_givers, blob_config, state_directory, loader is not None
         )
         self._dispatcher: Dispatcher | None = None
         self._dispatcher_lock = threading.Lock()
@@ -187,6 +189,10 @@ class Node:
     def set_allowed_peers(self, node_ids: Iterable[str]) -> None:
         """Replaces the `allowed_peers` with which the node was started. Existing sessions continue."""
         self._node.set_allowed_peers(node_ids)
+
+    def set_trusted_givers(self, node_ids: Iterable[str]) -> None:
+        """Replaces the `trusted_givers` with which the node was started. Existing sessions continue."""
+        self._node.set_trusted_givers(node_ids)
 
     def evict(self, node_id: str) -> Operation[int]:
         """Ends the sessions with a peer, which breaks its references. It can connect again.

@@ -13,8 +13,8 @@ use serde::de::{
 
 use super::attachment::{MARKER_VALUE_COUNT, visit_attachment};
 use super::format::{
-    BYTE_SEQUENCE_TYPE, ContainerDepth, Error, I128_TYPE, REFERENCE_TYPE, SOME_NIL_TYPE, STREAM_TYPE, U128_TYPE,
-    WrapperDepth,
+    BYTE_SEQUENCE_TYPE, ContainerDepth, Error, I128_TYPE, REFERENCE_TYPE, RESERVED_MARKER_MESSAGE, SOME_NIL_TYPE,
+    STREAM_TYPE, U128_TYPE, WrapperDepth,
 };
 use super::shortcut::{bypass_visitor, fills_serde_buffer};
 use crate::Bytes;
@@ -40,11 +40,11 @@ pub(crate) fn decode_payload<'a, T: DeserializeOwned>(payload: impl Into<Cow<'a,
 
 /// Like [`decode_payload`], for a payload that a peer has sent without being asked.
 #[inline]
-pub(crate) fn decode_arguments<T: DeserializeOwned>(payload: Vec<u8>) -> Result<T, String> {
+pub(crate) fn decode_arguments<T: DeserializeOwned>(payload: Vec<u8>, offset: usize) -> Result<T, String> {
     // The decoder does not see a `Value` that is built from serde's buffer. An error in its visitor would only make
     // `untagged` choose another variant.
     let initial_count = ELEMENT_COUNT.get();
-    let mut decoder = Decoder { is_arguments: true, ..Decoder::new(payload.into(), 0) };
+    let mut decoder = Decoder { is_arguments: true, ..Decoder::new(payload.into(), offset) };
     let arguments = run_decoder(&mut decoder)?;
     // `ELEMENT_COUNT` includes the variants that `untagged` has discarded, so the payload itself must be too large too.
     if decoder.untyped_value_count + decoder.buffered_value_count > MAX_UNTYPED_VALUES
@@ -225,7 +225,7 @@ impl<'a> Decoder<'a> {
             FixExt1 => self.read_short_extension(self.offset - 1)?,
             FixExt2 | FixExt4 | FixExt8 | FixExt16 => self.read_extension(compute_width(FixExt1))?,
             Ext8 | Ext16 | Ext32 => self.read_length(compute_width(Ext8)).and_then(|size| self.read_extension(size))?,
-            _ => return Err(Error::custom("the payload contains the reserved MessagePack marker 0xc1")),
+            _ => return Err(Error::custom(RESERVED_MARKER_MESSAGE)),
         })
     }
 

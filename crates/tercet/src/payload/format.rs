@@ -19,6 +19,9 @@ pub(super) const U128_TYPE: u8 = 6;
 /// The name of the newtype struct whose bytes are the extension type and the index of a reference or stream.
 pub(super) const ATTACHMENT_NAME: &str = "$tercet::Attachment";
 
+/// Release 0.3.0 has the same text, by which a caller recognizes it.
+pub(super) const RESERVED_MARKER_MESSAGE: &str = "the payload contains the reserved MessagePack marker 0xc1";
+
 /// Limits the recursion of the encoder and the decoder alike.
 #[derive(Default)]
 pub(super) struct Depth<const MAXIMUM: u8>(u8);

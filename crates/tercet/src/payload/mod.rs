@@ -5,6 +5,7 @@ mod decode;
 mod encode;
 mod format;
 mod lent_gifts;
+pub(crate) mod must_understand;
 mod shortcut;
 #[cfg(test)]
 mod tests;
@@ -39,7 +40,17 @@ pub struct Encoded {
 impl Encoded {
     #[inline]
     pub(crate) fn new(value: &impl Serialize) -> Result<Self, String> {
+        Self::encode_arguments(value, [])
+    }
+
+    /// A host that lacks a parameter of `must_understand` refuses the call.
+    #[inline]
+    pub(crate) fn encode_arguments<'a>(
+        value: &impl Serialize,
+        must_understand: impl IntoIterator<Item = &'a str>,
+    ) -> Result<Self, String> {
         let mut encoder = Encoder::new(Vec::with_capacity(encode::INITIAL_CAPACITY));
+        must_understand::encode_prefix(must_understand, &mut encoder.output);
         let (result, attachments) = attachment::collect(|| encoder.append_payload(value));
         result.map(|()| Self { payload: encoder.output, attachments }).map_err(|error| error.to_string())
     }
@@ -160,7 +171,11 @@ impl Received {
     }
 
     #[inline]
-    pub(crate) fn decode_arguments<T: DeserializeOwned>(self) -> Result<T, String> {
-        attachment::provide(self.tables, || decode::decode_arguments(self.payload))
+    pub(crate) fn decode_arguments<T: DeserializeOwned>(
+        self,
+        has_parameter: impl Fn(&str) -> bool,
+    ) -> Result<T, String> {
+        let offset = must_understand::check_prefix(&self.payload, has_parameter)?;
+        attachment::provide(self.tables, || decode::decode_arguments(self.payload, offset))
     }
 }

@@ -271,11 +271,11 @@ fn only_untyped_values_are_limited_in_number() {
     let nils = |count: u32| [&[0xdd], &count.to_be_bytes()[..], &vec![0xc0; count as usize]].concat();
     assert!(decode::<Value>(&nils(limit)).is_ok());
     assert!(decode::<Vec<()>>(&nils(limit + 1)).is_ok());
-    assert!(decode_arguments::<Value>(encode(&(1, Ok::<_, ()>(vec![7_u8; 8 << 20])))).is_ok());
+    assert!(decode_arguments::<Value>(encode(&(1, Ok::<_, ()>(vec![7_u8; 8 << 20]))), 0).is_ok());
     assert!(decode::<Value>(&nils(limit + 1)).is_err());
     let halves = [vec![0x92], nils(limit / 2), nils(limit / 2)].concat();
     for payload in [nils(limit + 1), halves, encode(&vec![7_u8; 33 << 18])] {
-        assert!(decode_arguments::<Value>(payload).err().unwrap().contains("more than 4194304 values"));
+        assert!(decode_arguments::<Value>(payload, 0).err().unwrap().contains("more than 4194304 values"));
     }
     let Ok(Value::Array(elements)) = decode(&encode(&[()])) else { panic!("expected an array") };
     assert_eq!(elements.capacity(), 1);
@@ -295,10 +295,12 @@ fn value_in_a_buffered_argument_has_the_limit_of_any_other() {
         fields: BTreeMap<String, T>,
     }
 
-    assert!(decode_arguments::<Tagged<Value>>(encode(&Tagged::Put { data: vec![7_u8; 8 << 20] })).is_ok());
+    assert!(decode_arguments::<Tagged<Value>>(encode(&Tagged::Put { data: vec![7_u8; 8 << 20] }), 0).is_ok());
     let tagged = encode(&Tagged::Put { data: vec![7_u8; 33 << 18] });
     let halves = encode(&BTreeMap::from(["first", "second"].map(|name| (name, vec![7_u8; 33 << 17]))));
-    for error in [decode_arguments::<Tagged<Value>>(tagged).err(), decode_arguments::<Flattened<Value>>(halves).err()] {
+    for error in
+        [decode_arguments::<Tagged<Value>>(tagged, 0).err(), decode_arguments::<Flattened<Value>>(halves, 0).err()]
+    {
         assert!(error.expect("the argument was accepted").contains("more than 4194304 values"));
     }
 }
@@ -314,7 +316,7 @@ fn value_in_an_untagged_argument_counts_once() {
     }
 
     fn decode_request(data: impl Serialize) -> Result<bool, String> {
-        let request = decode_arguments(encode(&BTreeMap::from([("_data", data)])))?;
+        let request = decode_arguments(encode(&BTreeMap::from([("_data", data)])), 0)?;
         Ok(matches!(request, Request::Append { .. }))
     }
 

@@ -186,3 +186,70 @@ async fn untagged_fallback_accepts_and_preserves_an_unknown_variant() -> Result<
     assert!(matches!(&input, OpenInput::Unknown(value) if value.get("Link").is_some()), "{input:?}");
     Ok(())
 }
+
+mod blobs {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    #[tercet::interface]
+    pub trait Old {
+        async fn read(&self, name: String) -> String;
+        async fn count_reads(&self) -> u64;
+    }
+
+    impl Old for AtomicU64 {
+        async fn read(&self, name: String) -> String {
+            self.fetch_add(1, Relaxed);
+            name
+        }
+
+        async fn count_reads(&self) -> u64 {
+            self.load(Relaxed)
+        }
+    }
+
+    #[tercet::interface]
+    pub trait New {
+        async fn read(&self, name: String, #[must_understand] offset: Option<usize>) -> String {
+            name[offset.unwrap_or(0)..].into()
+        }
+
+        async fn count_reads(
+            &self,
+            #[must_understand]
+            #[serde(rename = "since", alias = "after")]
+            _start: u64,
+        ) -> u64 {
+            0
+        }
+    }
+
+    impl New for () {}
+}
+
+#[tokio::test]
+async fn old_host_does_not_execute_a_call_with_an_argument_that_must_be_understood() -> Result<()> {
+    let (_host, old) = host_remotely(|node| blobs::OldRef::new(node, std::sync::atomic::AtomicU64::new(0))).await;
+    let new: blobs::NewRef = old.as_reference().cast();
+    assert_contains(expect_not_executed(new.read("blob".into(), Some(2)).await), "no parameter \"offset\"");
+    assert_contains(expect_not_executed(new.count_reads(0).await), "no parameter \"since\"");
+    assert_eq!(new.read("blob".into(), None).await?, "blob");
+
+    let dynamic = old.as_reference().with_must_understand(["offset"]);
+    let read = |offset| dynamic.call_dynamic("read", Value::from_fields([("name", "blob".into()), ("offset", offset)]));
+    assert_contains(expect_not_executed(read(Value::from(2)).await), "no parameter \"offset\"");
+    assert_eq!(read(Value::Null).await?, Value::from("blob"));
+    assert_eq!(old.count_reads().await?, 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn new_host_executes_a_call_with_an_argument_that_must_be_understood() -> Result<()> {
+    let (_host, new) = host_remotely(|node| blobs::NewRef::new(node, ())).await;
+    assert_eq!(new.read("blob".into(), Some(2)).await?, "ob");
+    let long_name = "x".repeat(100_000);
+    assert_eq!(new.read(long_name.clone(), Some(1)).await?, long_name[1..]);
+    assert_eq!(new.count_reads(5).await?, 0);
+    let dynamic = new.as_reference().with_must_understand(["after"]);
+    assert_eq!(dynamic.call_dynamic("count_reads", Value::from_fields([("after", 5.into())])).await?, Value::from(0));
+    Ok(())
+}

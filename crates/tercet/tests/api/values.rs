@@ -78,7 +78,7 @@ async fn large_byte_vector_arrives_in_a_tagged_argument_and_an_untyped_result() 
     let (_host, store) = host_remotely(|node| StoreRef::new(node, ())).await;
     let (length, method) = (9 << 20, Method { interface: "", name: "put".into(), returns_reference: false });
     let arguments = HashMap::from([("request", Request::Put { data: vec![255; length] })]);
-    let Value::Array(elements) = Call::start(store.as_reference(), method, &arguments).await? else {
+    let Value::Array(elements) = Call::start(store.as_reference(), method, &arguments, []).await? else {
         panic!("expected an array")
     };
     assert!(elements.len() == length && elements.iter().all(|element| *element == Value::from(255)));

@@ -139,7 +139,7 @@ fn apply_the_peer_filter_to_resumed_and_full_handshakes_in_both_directions() {
     assert_same_session(&peer, &host);
 
     let peer_id = peer.node_id();
-    *host.handshakes.node.lock_filter() = Some(PeerFilter::new(move |node_id| node_id != peer_id));
+    *host.handshakes.node.lock_filter() = Some(PeerFilter::new(move |introduction| introduction.peer != peer_id));
     assert_eq!([(); 2].map(|()| run_handshake(&mut peer, &mut host)), [1, 3]);
     assert!(matches!(peer.errors[..], [SessionError::PeerRefused(_), SessionError::PeerRefused(_)]));
     run_handshake(&mut host, &mut peer);

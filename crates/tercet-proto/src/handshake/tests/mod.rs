@@ -77,6 +77,7 @@ impl TestNode {
                 key: CREDENTIAL_KEY,
                 expected_delay: Duration::ZERO,
                 host_incarnation: None,
+                giver: None,
             },
             early_bytes: b"call".to_vec(),
             packets: VecDeque::new(),
@@ -175,7 +176,13 @@ impl TestNode {
             let Credential { key, expected_delay, .. } = self.credential;
             let (mut context, responder) = self.borrow_context();
             _ = responder.handle_packet(&mut context, source, packet, |_, identifier| {
-                Some(Authorization { key, class: identifier.len() as u64, expected_delay })
+                Some(Authorization {
+                    key,
+                    class: identifier.len() as u64,
+                    expected_delay,
+                    giver: None,
+                    is_expired: false,
+                })
             });
         }
         self.collect_outputs();

@@ -236,7 +236,7 @@ impl Endpoint {
     /// Starts the redemption of a certificate.
     pub fn redeem(&mut self, certificate: Certificate) -> ReferenceId {
         let id = self.0.tables.create_reference(SessionKey::LOOPBACK, State::Promised);
-        self.0.tables.set_certificate(id, certificate, None);
+        self.0.tables.set_certificate(id, certificate, None, None);
         id
     }
 
@@ -481,7 +481,7 @@ impl Endpoint {
         self.0.run_tasks();
         self.0.tables.phase = Phase::Closed;
         let Tables { references, streams, node, outbox, .. } = &mut self.0.tables;
-        node.publications.remove_all().for_each(|gift| outbox.release_foreign_gift(gift));
+        node.publications.take_gifts().into_iter().for_each(|gift| outbox.release_foreign_gift(gift));
         streams.fail_unsent(&StreamError::Broken(ReferenceError::Session(SessionError::LocalShutdown)));
         references.keys().for_each(|id| outbox.schedule_reference(id));
         self.0.update_all_sessions(|session| session.stop_serving());

@@ -26,11 +26,13 @@ pub(in crate::rpc) struct HeldGroup {
     pub group: CertificateGroup,
     /// The references that have received its members, so that those are presented together. Empty without siblings.
     pub references: Vec<ReferenceId>,
+    /// The node that has sent it in a message. It outlasts that node's session, unlike `Reference::giver`.
+    pub giver_id: Option<NodeId>,
 }
 
 impl HeldGroup {
-    pub fn from_certificate(first: Certificate) -> Arc<Self> {
-        Arc::new(Self { group: CertificateGroup { first, siblings: Vec::new() }, references: Vec::new() })
+    pub fn from_certificate(first: Certificate, giver_id: Option<NodeId>) -> Arc<Self> {
+        Arc::new(Self { group: CertificateGroup { first, siblings: Vec::new() }, references: Vec::new(), giver_id })
     }
 }
 
@@ -78,7 +80,8 @@ impl Capability {
         let dial = Dial { addresses: self.addresses().to_vec(), origin, started_at: now, expiry };
         let host_incarnation =
             if let Origin::Certificate { incarnation, .. } = origin { Some(incarnation) } else { None };
-        (dial, Credential { identifier: identifier.encode_to_vec(), key, expected_delay, host_incarnation })
+        let giver = if let Self::Certificate(group, _) = self { group.giver_id } else { None };
+        (dial, Credential { identifier: identifier.encode_to_vec(), key, expected_delay, host_incarnation, giver })
     }
 }
 

@@ -60,8 +60,14 @@ impl Tables {
     }
 
     /// Like [`Self::set_member`], for a certificate without siblings.
-    pub fn set_certificate(&mut self, id: ReferenceId, certificate: Certificate, lazy_age: Option<Duration>) {
-        self.set_member(id, HeldGroup::from_certificate(certificate), 0, lazy_age);
+    pub fn set_certificate(
+        &mut self,
+        id: ReferenceId,
+        certificate: Certificate,
+        giver_id: Option<NodeId>,
+        lazy_age: Option<Duration>,
+    ) {
+        self.set_member(id, HeldGroup::from_certificate(certificate, giver_id), 0, lazy_age);
     }
 
     /// Starts the redemption of member `index`. A lazy one waits for its first use, or until its age is half of its TTL.

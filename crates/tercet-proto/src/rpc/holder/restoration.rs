@@ -28,6 +28,8 @@ pub(in crate::rpc) struct HostCredential {
     pub addresses: Vec<Address>,
     pub identifier: Vec<u8>,
     pub key: Secret,
+    /// The node that has introduced the host, for this node's peer filter.
+    pub giver: Option<NodeId>,
     pub lifetime: Duration,
     pub expiry: Time,
 }
@@ -96,10 +98,10 @@ impl Restoration {
     }
 
     pub fn prepare_dial(&self, now: Time) -> (Dial, Credential) {
-        let HostCredential { generation, addresses, identifier, key, .. } = &*self.credential;
+        let HostCredential { generation, addresses, identifier, key, giver, .. } = &*self.credential;
         let (identifier, expected_delay) = (identifier.clone(), Duration::ZERO);
         let dial = Dial::new(addresses.clone(), Origin::Restoration(*generation), now);
-        (dial, Credential { identifier, key: *key, expected_delay, host_incarnation: None })
+        (dial, Credential { identifier, key: *key, expected_delay, host_incarnation: None, giver: *giver })
     }
 }
 

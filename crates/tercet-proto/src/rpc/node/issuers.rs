@@ -14,6 +14,7 @@ use crate::{NodeId, ReferenceError, SessionId, Time};
 /// A session whose peer holds a confirmed reference, and so can issue certificates.
 #[derive(Clone)]
 pub(in crate::rpc) struct Issuer {
+    pub node_id: NodeId,
     pub address: SessionAddress,
     pub quota: Quota,
 }

@@ -16,8 +16,10 @@ pub(super) use self::rights::{GroupMembers, RevocationGroup, Rights};
 use super::frame::CredentialIdentifier;
 use crate::handshake::{Authorization, LocalNode};
 use crate::memory::Quota;
+use crate::rpc::persistence::CredentialClaims;
 use crate::wire::Wire;
 use crate::{NodeId, StoredState, Time, Uri};
+use std::time::Duration;
 
 /// The handshakes of all returning holders share one class of the admission queue.
 const RESTORATION_CLASS: u64 = u64::MAX;
@@ -87,19 +89,29 @@ impl NodeState {
 
     /// Computes the key of a handshake's credential. Expiry and single use are judged at redemption.
     pub fn authorize(&self, now: Time, initiator: NodeId, identifier: &[u8]) -> Option<Authorization> {
-        let (key, class, expected_delay) = match CredentialIdentifier::decode_exact(identifier).ok()? {
+        let create_authorization =
+            |key, class, giver| Authorization { key, class, expected_delay: Duration::ZERO, giver, is_expired: false };
+        Some(match CredentialIdentifier::decode_exact(identifier).ok()? {
             CredentialIdentifier::Publication(id) => {
-                (self.publications.compute_proof(id, initiator)?, u128::from_be_bytes(id) as u64, Default::default())
+                let key = self.publications.compute_proof(id, initiator)?;
+                create_authorization(key, u128::from_be_bytes(id) as u64, None)
             }
             CredentialIdentifier::Certificate(claims) => {
-                (self.find_issuer(initiator, &claims).ok()?.1, claims.issuer.0, claims.expected_delay)
+                let ((issuer, key), is_expired) = (self.find_issuer(initiator, &claims).ok()?, claims.expiry() <= now);
+                let giver = (!is_expired).then_some(issuer.node_id);
+                Authorization { key, class: claims.issuer.0, expected_delay: claims.expected_delay, giver, is_expired }
             }
             CredentialIdentifier::Restoration(identifier) => {
-                let period = Wire::decode_exact(&identifier).ok()?;
-                (self.stored_state.get()?.authorize(now, initiator, period)?, RESTORATION_CLASS, Default::default())
+                let claims = CredentialClaims::decode_exact(&identifier).ok()?;
+                let key = self.stored_state.get()?.authorize(now, initiator, claims)?;
+                create_authorization(key, RESTORATION_CLASS, claims.giver)
             }
-        };
-        Some(Authorization { key, class, expected_delay })
+        })
+    }
+
+    /// Whether a later handshake can need the giver that has introduced a peer: this node's own, or its successor's.
+    pub fn needs_givers(&self) -> bool {
+        self.stored_state.get().is_some() || self.local.lock_filter().is_some()
     }
 }
 

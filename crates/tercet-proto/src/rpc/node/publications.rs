@@ -5,25 +5,26 @@ use std::sync::Mutex;
 
 use super::lock;
 use crate::crypto::{self, Secret, Tag};
-use crate::{ForeignGift, NodeId};
+use crate::{ForeignGift, NodeId, ReferenceError, SessionError};
 
+/// A node that has stopped keeps its secrets without their gifts, so that it tells a valid URI from an invalid one.
 #[derive(Default)]
-pub(in crate::rpc) struct Publications(Mutex<BTreeMap<Tag, (Secret, ForeignGift)>>);
+pub(in crate::rpc) struct Publications(Mutex<BTreeMap<Tag, (Secret, Option<ForeignGift>)>>);
 
 impl Publications {
     /// Returns the gift that `gift` replaces, which the caller must release.
     pub fn insert(&self, secret: Secret, gift: ForeignGift) -> Option<ForeignGift> {
-        lock(&self.0).insert(compute_publication_id(&secret), (secret, gift)).map(|(_, gift)| gift)
+        lock(&self.0).insert(compute_publication_id(&secret), (secret, Some(gift)))?.1
     }
 
     /// Returns the gift, which the caller must release.
     pub fn remove(&self, secret: &Secret) -> Option<ForeignGift> {
-        lock(&self.0).remove(&compute_publication_id(secret)).map(|(_, gift)| gift)
+        lock(&self.0).remove(&compute_publication_id(secret))?.1
     }
 
     /// Returns the gifts, which the caller must release.
-    pub fn remove_all(&self) -> impl Iterator<Item = ForeignGift> {
-        std::mem::take(&mut *lock(&self.0)).into_values().map(|(_, gift)| gift)
+    pub fn take_gifts(&self) -> Vec<ForeignGift> {
+        lock(&self.0).values_mut().filter_map(|(_, gift)| gift.take()).collect()
     }
 
     /// Returns what `holder` must present to look the publication up.
@@ -32,8 +33,9 @@ impl Publications {
     }
 
     /// Returns a copy that holds no handle. It is valid until the gift's partition handles its next message.
-    pub fn find_gift(&self, id: Tag) -> Option<ForeignGift> {
-        lock(&self.0).get(&id).map(|(_, gift)| gift.clone())
+    pub fn find_gift(&self, id: Tag) -> Result<ForeignGift, ReferenceError> {
+        let (_, gift) = lock(&self.0).get(&id).cloned().ok_or(ReferenceError::NotPublished)?;
+        gift.ok_or(ReferenceError::Session(SessionError::Shutdown))
     }
 }
 

@@ -101,11 +101,11 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
         }
         // Each lookup is a new gift, which the partition that holds the published reference makes.
         HolderMessage::Lookup(publication, fork) => match partition.tables.node.publications.find_gift(publication) {
-            Some(gift) if gift.partition != outbox.partition => outbox.post_to_holder(gift.partition, message),
-            Some(ForeignGift { gift, .. }) => {
+            Ok(gift) if gift.partition != outbox.partition => outbox.post_to_holder(gift.partition, message),
+            Ok(ForeignGift { gift, .. }) => {
                 fork_local(partition, &FencedGift { made_at: partition.tables.now, ..gift }, fork, &Rights::default())
             }
-            None => outbox.refuse_fork(fork.address, ReferenceError::NotPublished),
+            Err(error) => outbox.refuse_fork(fork.address, error),
         },
         HolderMessage::DeferGift(deferred) => partition.tables.defer_gift(partition.tables.outbox.partition, deferred),
         HolderMessage::ReleaseGift(gift) => partition.tables.release_gift(gift),

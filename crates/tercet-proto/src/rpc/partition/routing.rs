@@ -68,7 +68,8 @@ pub(super) fn accept_session(partition: &mut Partition, agreement: Agreement) {
 /// A session that is not admitted is closed before its first message is read.
 pub(super) fn insert_accepted_session(partition: &mut Partition, agreement: Agreement) -> SessionKey {
     let admission = admit_session(partition, agreement.node_id, agreement.remote.incarnation);
-    let peer = Peer::new(agreement.node_id, &partition.tables.node.quota);
+    let mut peer = Peer::new(agreement.node_id, &partition.tables.node.quota);
+    peer.record_giver(&partition.tables.node, agreement.giver);
     let key = partition.sessions.insert(&mut partition.tables, Session::new(agreement.id, peer));
     partition.update_session(key, |session| {
         session.context.link.establish(agreement);
@@ -209,6 +210,7 @@ pub(super) fn dial_host(
     let Partition { transport, sessions, tables, .. } = partition;
     let mut peer = Peer::new(host, &tables.node.quota);
     Limit::Sessions.check(tables.node.count_sessions() + 1, tables.config.max_sessions)?;
+    peer.record_giver(&tables.node, credential.giver);
     peer.assign_quota(&giver_quota.open_child(host))?;
     let key = sessions.insert(tables, Session::new(transport.borrow_handshakes().0.generate_session_id(), peer));
     partition.update_context(key, |Context { link, peer, .. }| {

@@ -21,7 +21,7 @@ use self::log::{Entry, Stamp};
 use self::state_file::{Contents, FileEnd, Record};
 pub use self::state_file::{StateFileError, set_file_identity};
 use self::token::StateKeys;
-pub(super) use self::token::{MAX_TOKEN_BYTES, TokenClaims, TokenPeriod};
+pub(super) use self::token::{CredentialClaims, MAX_TOKEN_BYTES, TokenClaims, TokenPeriod};
 use super::node::{GroupMembers, RevocationGroup, Rights, lock};
 use super::partition::Revocation;
 use crate::crypto::Secret;
@@ -165,10 +165,10 @@ impl StoredState {
         TokenPeriod { stamp: log.get_stamp(), started_at: log.to_wall_time(now), lifetime: self.token_lifetime }
     }
 
-    /// Returns the key of a handshake's credential, if this incarnation accepts the tokens of `period`.
-    pub(super) fn authorize(&self, now: Time, holder: NodeId, period: TokenPeriod) -> Option<Secret> {
-        let is_valid = lock(&self.log).accepts_period(now, period);
-        is_valid.then(|| self.keys.compute_credential_key(holder, period))
+    /// Returns the key of a handshake's credential, if this incarnation accepts the tokens of its period.
+    pub(super) fn authorize(&self, now: Time, holder: NodeId, claims: CredentialClaims) -> Option<Secret> {
+        let is_valid = lock(&self.log).accepts_period(now, claims.period);
+        is_valid.then(|| self.keys.compute_credential_key(holder, claims))
     }
 
     /// Returns the rights that `claims` restore. From then on, a revocation closes their groups.

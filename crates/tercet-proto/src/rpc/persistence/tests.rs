@@ -112,14 +112,14 @@ const EVICTED: Option<ReferenceError> = Some(ReferenceError::Session(SessionErro
 fn create_fixture() -> Vec<Vec<u8>> {
     let mut first = Host::create();
     let tokens = [(1, 1), (1, 2), (1, 3), (2, 1)].map(|(holder, revoker)| first.issue_token(holder, &[revoker]));
-    let period = first.state.start_period(Time::ZERO);
+    let claims = CredentialClaims { period: first.state.start_period(Time::ZERO), giver: Some(create_id(3)) };
     first.revoke(2);
     let mut second = first.restart(START);
     second.revoke(3);
     second.evict(2);
     let (keys, object_key) = (&first.state.keys, ObjectKey::new("outputs/17").unwrap());
-    let key = keys.compute_credential_key(create_id(1), period);
-    let values = [period.encode_to_vec(), key.to_vec(), keys.compute_object_number(&object_key).encode_to_vec()];
+    let key = keys.compute_credential_key(create_id(1), claims);
+    let values = [claims.encode_to_vec(), key.to_vec(), keys.compute_object_number(&object_key).encode_to_vec()];
     [second.file].into_iter().chain(tokens).chain(values).collect()
 }
 
@@ -136,8 +136,8 @@ fn open_the_stored_directory_and_its_tokens() {
     assert!(rights.check_method("get").is_ok() && rights.check_method("put").is_err() && !rights.allows_onward_gifts());
     let object_key = host.state.keys.open_token(create_id(1), valid).unwrap().object_key;
     assert_eq!(&host.state.keys.compute_object_number(&object_key).encode_to_vec(), number);
-    let period = Wire::decode_exact(identifier).unwrap();
-    assert_eq!(host.state.authorize(Time::ZERO, create_id(1), period).as_ref().map(|key| &key[..]), Some(&key[..]));
+    let claims = Wire::decode_exact(identifier).unwrap();
+    assert_eq!(host.state.authorize(Time::ZERO, create_id(1), claims).as_ref().map(|key| &key[..]), Some(&key[..]));
     // The previous release must also open what this one writes, for a rollback.
     assert_eq!(create_fixture(), stored);
 }

@@ -29,6 +29,16 @@ pub(in crate::rpc) struct TokenPeriod {
 
 wire_struct!(TokenPeriod { stamp, started_at, lifetime });
 
+/// The identifier of the credential with which a holder starts a session with a later incarnation.
+#[derive(Clone, Copy)]
+pub(in crate::rpc) struct CredentialClaims {
+    pub period: TokenPeriod,
+    /// The giver that has introduced the holder, for the peer filter.
+    pub giver: Option<NodeId>,
+}
+
+wire_struct!(CredentialClaims { period, giver });
+
 /// What a token lets its holder restore.
 pub(in crate::rpc) struct TokenClaims {
     pub period: TokenPeriod,
@@ -69,9 +79,9 @@ impl StateKeys {
         u64::from_be_bytes(derive_bytes(&self.secret, "object number", key.as_bytes())) | PERSISTENT_NUMBER_BIT
     }
 
-    pub fn compute_credential_key(&self, holder: NodeId, period: TokenPeriod) -> Secret {
+    pub fn compute_credential_key(&self, holder: NodeId, claims: CredentialClaims) -> Secret {
         let mut input = holder.encode_to_vec();
-        period.encode(&mut input);
+        claims.encode(&mut input);
         crypto::derive_secret(&self.secret, "restoration", &input)
     }
 

@@ -68,7 +68,11 @@ impl Context<'_> {
             && let Some(info) = self.peer.info()
         {
             let node = &self.tables.node;
-            let issuer = Issuer { address: self.address(), quota: self.peer.quota().unwrap_or(&node.quota).clone() };
+            let issuer = Issuer {
+                node_id: self.peer.node_id,
+                address: self.address(),
+                quota: self.peer.quota().unwrap_or(&node.quota).clone(),
+            };
             node.insert_issuer(self.link.id(), issuer, &info.verifying_key);
             if let Some(name) = node.name.get().cloned() {
                 self.send(&ImportFrame::Name(name));

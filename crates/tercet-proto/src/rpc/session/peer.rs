@@ -9,6 +9,7 @@ use crate::lazy_box::{Empty, LazyBox};
 use crate::link::SessionLink;
 use crate::memory::{MemoryAccount, Permit, Quota, Resource};
 use crate::rpc::holder::{Dial, HostCredential};
+use crate::rpc::node::NodeState;
 use crate::statistics::MeanLatency;
 use crate::time::Timer;
 use crate::{LimitError, NodeId, ObjectId, Time};
@@ -62,11 +63,13 @@ pub(in crate::rpc) struct Peer {
     pub incoming_latency: MeanLatency,
 }
 
-/// What only the sessions of a node with a name or a state directory have.
+/// What only the sessions of a node with a name, a peer filter or a state directory have.
 #[derive(Default)]
 pub(in crate::rpc) struct PeerExtras {
     /// It is only reported.
     pub name: String,
+    /// The node whose gift has led to the session, if `NodeState::needs_givers`.
+    pub giver: Option<NodeId>,
     /// For this node's objects.
     pub(super) token_issuer: Option<Box<TokenIssuer>>,
     /// For the peer's objects: its latest one.
@@ -74,7 +77,7 @@ pub(in crate::rpc) struct PeerExtras {
 }
 
 impl Empty for PeerExtras {
-    const EMPTY: &'static Self = &Self { name: String::new(), token_issuer: None, credential: None };
+    const EMPTY: &'static Self = &Self { name: String::new(), giver: None, token_issuer: None, credential: None };
 }
 
 impl Peer {
@@ -112,6 +115,13 @@ impl Peer {
 
     pub fn get_credential(&self) -> Option<&Arc<HostCredential>> {
         self.extras.credential.as_ref()
+    }
+
+    /// Keeps `giver` for the handshakes that restore this session's references.
+    pub fn record_giver(&mut self, node: &NodeState, giver: Option<NodeId>) {
+        if giver.is_some() && node.needs_givers() {
+            self.extras.giver = giver;
+        }
     }
 
     pub fn is_ended(&self) -> bool {

@@ -268,3 +268,18 @@ fn run_a_detached_call_on_an_unconfirmed_gift_whose_holder_shuts_down_after_its_
         assert_eq!(network.answer_requests(HOST).len(), 2, "is_fence_delayed={is_fence_delayed}");
     }
 }
+
+#[test]
+fn tell_a_valid_lookup_that_the_host_has_stopped() {
+    let mut network = Network::new(&Config::default());
+    let valid = network.publish_object(HOST);
+    let invalid = network.endpoints[HOST].0.tables.node.create_uri("unpublished");
+    network.endpoints[HOST].close();
+    for (uri, expected) in
+        [(valid, ReferenceError::Session(SessionError::Shutdown)), (invalid, ReferenceError::NotPublished)]
+    {
+        let reference = network.endpoints[CALLER].connect(&uri);
+        network.run_for(Duration::from_secs(1));
+        assert_eq!(network.endpoints[CALLER].reference(reference).poll_ready(), Poll::Ready(Err(expected)));
+    }
+}

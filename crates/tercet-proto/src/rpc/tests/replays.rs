@@ -126,7 +126,11 @@ fn withhold_verdicts(network: &mut Network) {
     network.endpoints[HOST].0.update_all_sessions(|session| {
         let context = &session.context;
         let address = crate::rpc::ids::SessionAddress { partition: 1, ..context.address() };
-        let issuer = crate::rpc::node::Issuer { address, quota: context.tables.node.quota.clone() };
+        let issuer = crate::rpc::node::Issuer {
+            node_id: context.peer.node_id,
+            address,
+            quota: context.tables.node.quota.clone(),
+        };
         context.tables.node.insert_issuer(context.link.id(), issuer, &context.peer.info().unwrap().verifying_key);
     });
 }

@@ -6,7 +6,7 @@ use crate::rpc::frame::{CredentialFrame, ImportFrame};
 use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::node::Rights;
 use crate::rpc::partition::{Revocation, Tables};
-use crate::rpc::persistence::{RevokerName, TokenClaims, TokenPeriod};
+use crate::rpc::persistence::{CredentialClaims, RevokerName, TokenClaims, TokenPeriod};
 use crate::rpc::session::export::{Export, Fork, Source};
 use crate::wire::Wire;
 use crate::{Event, Features, NodeId, ObjectKey, ReferenceError, RevokerId, Time};
@@ -144,9 +144,10 @@ fn can_restore(context: &Context) -> bool {
 fn start_period(context: &mut Context) {
     let Some(state) = context.tables.node.stored_state.get().filter(|_| can_restore(context)) else { return };
     let (started_at, period) = (context.now(), state.start_period(context.now()));
+    let claims = CredentialClaims { period, giver: context.peer.extras.giver };
     let frame = CredentialFrame {
-        identifier: period.encode_to_vec(),
-        key: state.keys.compute_credential_key(context.peer.node_id, period),
+        identifier: claims.encode_to_vec(),
+        key: state.keys.compute_credential_key(context.peer.node_id, claims),
         fingerprint: state.keys.fingerprint,
         generation: period.stamp.generation,
         lifetime: state.token_lifetime,

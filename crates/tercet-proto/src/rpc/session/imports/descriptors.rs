@@ -44,7 +44,7 @@ fn apply_group(context: &mut Context, ids: &[ReferenceId], later: &[Descriptor],
         return apply_descriptor(context, ids[0], Descriptor::Unknown);
     }
     let references = std::iter::once(0).chain(offsets).map(|offset| ids[offset]).collect();
-    let group = Arc::new(HeldGroup { group, references });
+    let group = Arc::new(HeldGroup { group, references, giver_id: Some(context.peer.node_id) });
     let lazy_age = lazy_since.map(|since| context.link.estimate_peer_time() - since);
     for (index, &id) in (0..).zip(&group.references) {
         tables.references[id].clock.record_descriptor(tables.now, true);
@@ -132,7 +132,8 @@ fn apply_descriptor(context: &mut Context, id: ReferenceId, descriptor: Descript
     match descriptor {
         Descriptor::Certificate { certificate, lazy_since } => {
             tables.references[id].giver = Some(giver);
-            tables.set_certificate(id, *certificate, lazy_since.map(|since| link.estimate_peer_time() - since));
+            let lazy_age = lazy_since.map(|since| link.estimate_peer_time() - since);
+            tables.set_certificate(id, *certificate, Some(peer.node_id), lazy_age);
         }
         Descriptor::Hosted { reference, object_number }
             if reference.is_allocated_by_host() && imports.entries.get(&reference).is_none() =>
@@ -149,7 +150,7 @@ fn apply_descriptor(context: &mut Context, id: ReferenceId, descriptor: Descript
             reference.handoff.placeholder = Some((giver, number));
             if let Some(certificate) = certificate {
                 (reference.giver, reference.handoff.speculation) = (Some(giver), Some(Speculation::Undecided));
-                tables.set_certificate(id, *certificate, None);
+                tables.set_certificate(id, *certificate, Some(peer.node_id), None);
             }
         }
         Descriptor::Broken(ReferenceError::Session(SessionError::LocalShutdown)) if giver != SessionKey::LOOPBACK => {

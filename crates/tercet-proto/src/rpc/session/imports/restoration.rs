@@ -29,6 +29,7 @@ pub(super) fn store_credential(context: &mut Context, frame: CredentialFrame) ->
         addresses: Some(addresses.clone()).filter(|addresses| !addresses.is_empty())?,
         identifier: CredentialIdentifier::Restoration(identifier).encode_to_vec(),
         key,
+        giver: context.peer.extras.giver,
         lifetime,
         expiry: context.now() + lifetime,
     };

@@ -31,7 +31,13 @@ impl LinkRecorder {
     }
 
     pub fn override_authorization(&self, authorization: Option<Authorization>) -> Option<Authorization> {
-        let fixed = Authorization { key: CREDENTIAL_KEY, class: 0, expected_delay: Duration::from_secs(3) };
+        let fixed = Authorization {
+            key: CREDENTIAL_KEY,
+            class: 0,
+            expected_delay: Duration::from_secs(3),
+            giver: None,
+            is_expired: false,
+        };
         if self.0.is_some() { Some(fixed) } else { authorization }
     }
 }
@@ -61,6 +67,7 @@ impl RawEndpoint {
             key: CREDENTIAL_KEY,
             expected_delay: Duration::ZERO,
             host_incarnation: None,
+            giver: None,
         };
         let id = self.0.transport.borrow_handshakes().0.generate_session_id();
         let session = Session::new(id, Peer::new(host, &self.0.tables.node.quota));
