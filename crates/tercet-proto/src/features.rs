@@ -16,6 +16,8 @@ bitflags::bitflags! {
         const TIMINGS = 1 << 1;
         /// Restore tokens for references to persistent objects, and revokers that outlast their session.
         const RESTORATION = 1 << 8;
+        /// The frames `Restarting`, `RestartCancelled` and `Suspended`.
+        const PLANNED_RESTARTS = 1 << 9;
         /// The descriptors `Group` and `Sibling`, and the siblings of a `Redeem` frame.
         const CERTIFICATE_GROUPS = 1 << 11;
         /// The frame `Progress`.

@@ -74,5 +74,8 @@ define_error! {
         /// This node's filter refused the peer.
         #[error("this node's peer_filter refused {0}")]
         15 => PeerNotAllowed(Box<PeerDescription>),
+        /// The peer stopped for a planned restart. Its successor may still run a call of a first message.
+        #[error("the peer restarted")]
+        16 => Restarted,
     }
 }

@@ -28,6 +28,8 @@ pub(crate) struct Authorization {
     pub giver: Option<NodeId>,
     /// The credential is a certificate past its expiry, so its giver no longer vouches for the initiator.
     pub is_expired: bool,
+    /// Present if the message should reach this node's successor instead, after this delay.
+    pub restart_delay: Option<Duration>,
 }
 
 /// A first message whose credential was checked.

@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use super::candidates::AddressTable;
 use super::ephemeral::SpareKeys;
 use super::parameters::{AddressList, HostLimits, Parameters, Versions};
-use super::tickets::{Side, Ticket, TicketStore};
+use super::tickets::{Side, Ticket, TicketEntry, TicketStore};
 use super::{Credential, Introduction, PeerFilter};
 use crate::crypto::{self, Entropy, KeyPair, Secret, Tag};
 use crate::features::Release;
@@ -74,6 +74,17 @@ impl LocalNode {
         }
     }
 
+    /// Moves the tickets to a handover record.
+    pub fn take_tickets(&self, now: Time) -> Vec<TicketEntry> {
+        let mut entries = Vec::new();
+        for (side, is_initiator) in [(Side::Initiator, true), (Side::Responder, false)] {
+            let create_entry =
+                |(peer, Ticket { secret, expiry, .. })| TicketEntry { is_initiator, peer, secret, expiry };
+            entries.extend(self.lock_tickets(side).take_all(now).map(create_entry));
+        }
+        entries
+    }
+
     pub(super) fn lock_tickets(&self, side: Side) -> MutexGuard<'_, TicketStore> {
         self.tickets[side as usize].lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -127,6 +138,13 @@ impl Handshakes {
     pub fn store_ticket(&mut self, side: Side, peer: NodeId, ticket: Ticket) {
         self.ticket_purge_at = Some(self.ticket_purge_at.unwrap_or(Time::MAX).min(ticket.purge_at()));
         self.node.lock_tickets(side).insert(peer, ticket);
+    }
+
+    pub fn insert_tickets(&mut self, entries: Vec<TicketEntry>) {
+        for TicketEntry { is_initiator, peer, secret, expiry } in entries {
+            let side = if is_initiator { Side::Initiator } else { Side::Responder };
+            self.store_ticket(side, peer, Ticket { secret, expiry, session: None, peer: None });
+        }
     }
 
     /// For a responder's session that has ended unconfirmed. Peers that only send first messages would otherwise fill the

@@ -36,4 +36,4 @@ pub use self::packet::is_first_message;
 pub(crate) use self::packet::{Credential, parse_answer};
 pub use self::peer_filter::{Introduction, PeerFilter};
 pub(crate) use self::responder::{Responder, ResponderEvent};
-pub(crate) use self::tickets::{Side, Ticket};
+pub(crate) use self::tickets::{Side, Ticket, TicketEntry};

@@ -220,6 +220,9 @@ impl Responder {
                     None => context.counters.packets_dropped += 1,
                 }
             }
+            (None, Some(authorization @ Authorization { restart_delay: Some(delay), .. })) => {
+                Receipt::new(&attempt, &authorization).send_deferral(context, delay);
+            }
             (None, _)
                 if is_resumed
                     && (self.resumption_count < MAX_IMMEDIATE_RESUMPTIONS

@@ -6,8 +6,9 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use crate::crypto::BoxedSecret;
+use crate::crypto::{BoxedSecret, Secret, box_secret};
 use crate::identity::Incarnation;
+use crate::wire::{Malformed, Wire};
 use crate::{Features, NodeId, SessionId, Time};
 
 /// Expired tickets are refused at once, and erased in batches at most this much later.
@@ -32,6 +33,29 @@ pub(crate) struct Ticket {
 impl Ticket {
     pub(super) fn purge_at(&self) -> Time {
         self.expiry + PURGE_DELAY
+    }
+}
+
+/// A ticket in a handover record. It says nothing about the features of its peer.
+pub(crate) struct TicketEntry {
+    pub(super) is_initiator: bool,
+    pub(super) peer: NodeId,
+    pub(super) secret: BoxedSecret,
+    pub(super) expiry: Time,
+}
+
+impl Wire<'_> for TicketEntry {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.is_initiator.encode(output);
+        self.peer.encode(output);
+        self.secret.encode(output);
+        self.expiry.encode(output);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        let (is_initiator, peer) = (Wire::decode(input)?, Wire::decode(input)?);
+        let secret = input.split_off(..size_of::<Secret>()).and_then(|bytes| bytes.try_into().ok()).ok_or(Malformed)?;
+        Ok(Self { is_initiator, peer, secret: box_secret(secret), expiry: Wire::decode(input)? })
     }
 }
 
@@ -64,6 +88,11 @@ impl TicketStore {
         self.tickets.remove(&peer).filter(|ticket| now < ticket.expiry)
     }
 
+    /// Removes all tickets, and returns the unexpired ones.
+    pub fn take_all(&mut self, now: Time) -> impl Iterator<Item = (NodeId, Ticket)> {
+        self.tickets.drain().filter(move |(_, ticket)| now < ticket.expiry)
+    }
+
     /// Erases the peer's ticket if it comes from `session`.
     pub fn erase(&mut self, peer: NodeId, session: SessionId) {
         if self.tickets.get(&peer).is_some_and(|ticket| ticket.session == Some(session)) {
@@ -82,7 +111,6 @@ impl TicketStore {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::crypto::box_secret;
 
     fn create_time(minutes: u8) -> Time {
         Time::ZERO + Duration::from_mins(minutes.into())

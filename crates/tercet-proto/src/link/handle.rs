@@ -55,6 +55,11 @@ impl SessionLink {
         self.id
     }
 
+    /// Like [`LinkHandle::get_features`], but empty for the loopback session.
+    pub fn get_agreed_features(&self) -> Features {
+        self.features
+    }
+
     pub fn is_absent(&self) -> bool {
         matches!(self.state, State::Absent)
     }
@@ -364,6 +369,22 @@ impl LinkHandle<'_> {
             link.request_ping();
         }
         self.request_deferred_ack();
+    }
+
+    /// Ends a closing link once it has sent what it can, without their acknowledgement.
+    pub fn skip_flush(&mut self) {
+        if let Some((link, transport)) = self.schedule() {
+            link.closing.iter_mut().for_each(|closing| closing.1 = transport.now);
+        }
+    }
+
+    /// Sends a pending acknowledgement without waiting for data to carry it.
+    pub fn expedite_acknowledgement(&mut self) {
+        if self.get().is_some_and(|link| link.acks.deadline.is_some())
+            && let Some((link, transport)) = self.schedule()
+        {
+            link.acks.deadline = Some(transport.now);
+        }
     }
 
     /// Asks for an acknowledgement of messages that the peer may otherwise keep for its next packet.

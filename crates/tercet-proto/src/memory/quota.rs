@@ -65,6 +65,7 @@ define_wire_enum! {
 }
 
 /// Names a branch for a later process of the node: the keys from that branch to the root.
+#[derive(Default)]
 pub(crate) struct QuotaPath(Vec<BranchKey>);
 
 impl QuotaPath {

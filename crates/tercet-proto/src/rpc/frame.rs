@@ -99,6 +99,8 @@ define_wire_enum! {
         15 => Truncate(call: CallName),
         /// Presents the token of an earlier incarnation, in an established session. No call follows before `Confirm`.
         64 => Restore { reference: ReferenceNumber, token: &'a [u8] },
+        /// Answers `Restarting`: no further call follows. Unless `may_give`, the successor needs no key of the session.
+        65 => Suspended { attempt: u64, may_give: bool },
     }
 }
 
@@ -158,6 +160,9 @@ define_wire_enum! {
         97 => RestoreCredential(frame: Box<CredentialFrame>),
         /// Replaces the reference's token. The first one precedes the `Confirm` that opens the reference.
         98 => RestoreToken { reference: ReferenceNumber, token: &'a [u8] },
+        /// The holder withholds its calls for the host's successor, which accepts the session's certificates if `has_record`.
+        99 => Restarting { attempt: u64, has_record: bool },
+        100 => RestartCancelled,
         /// The call's handler has advanced, which restarts a timeout that is no fixed deadline.
         110 => Progress(call: CallName),
     }

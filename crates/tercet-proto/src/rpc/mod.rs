@@ -45,8 +45,11 @@ pub use self::event::*;
 pub use self::grant::Grant;
 pub use self::holder::{CallHandle, ForeignGift, GiftSource, Prerequisite};
 pub use self::ids::{CallId, LocalObjectId, ReferenceId, Refusal, RequestId, RevokerId};
-pub use self::partition::{PartitionMessage, Phase};
-pub use self::persistence::{ObjectKey, ObjectKeyError, StateFileError, StateWrite, StoredState, set_file_identity};
+pub use self::partition::{PartitionMessage, Phase, RestartProgress};
+pub use self::persistence::{
+    HandoverError, HandoverRecord, ObjectKey, ObjectKeyError, StateFileError, StateWrite, StoredState,
+    set_file_identity,
+};
 pub use self::session::RestoreRequest;
 pub use crate::stream::StreamId;
 

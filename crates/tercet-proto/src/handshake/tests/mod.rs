@@ -182,6 +182,7 @@ impl TestNode {
                     expected_delay,
                     giver: None,
                     is_expired: false,
+                    restart_delay: None,
                 })
             });
         }

@@ -5,6 +5,7 @@ mod deliveries;
 mod persistence;
 mod reference;
 mod request;
+mod restart;
 mod sockets;
 mod stream;
 
@@ -380,7 +381,8 @@ impl Endpoint {
         statistics.restoring_reference_count = tables.restorations.reference_count;
         statistics.outgoing_call_count = tables.calls.iter().len();
         statistics.stream_count = tables.streams.len();
-        statistics.certificate_record_count = tables.revokers.entries.len();
+        let inherited_count = if tables.outbox.partition == 0 { tables.node.inheritance.count_records() } else { 0 };
+        statistics.certificate_record_count = tables.revokers.entries.len() + inherited_count;
         statistics.counters = statistics.counters + tables.calls.counters.clone();
         statistics.counters.timings = tables.timings.all_sessions;
         for (_, session) in self.0.sessions.iter() {
@@ -438,6 +440,7 @@ impl Endpoint {
         for (_, session) in sessions.filter(|(_, session)| session.peer.node_id == node_id) {
             self.0.tables.node.remove_issuer(session.link.id());
         }
+        self.0.tables.node.inheritance.remove_giver(node_id);
         keys.len()
     }
 

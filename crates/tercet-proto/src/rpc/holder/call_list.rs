@@ -28,6 +28,8 @@ pub(in crate::rpc) struct CallList {
     /// The position after the last call that was removed unsent.
     gap_end: Position,
     pub(super) has_drops: bool,
+    /// The value of `last_fence` at the latest drop. No later gift depends on the host's record of a drop.
+    pub(super) last_drop_fence: Position,
     /// The first position whose call an earlier session may not have run, and the last fence that requires such a call.
     lost_range: Option<Box<(Position, DependencyRelease)>>,
     /// The last answer, or the last progress of a channel that has ended.
@@ -152,6 +154,10 @@ impl CallList {
     #[inline]
     pub fn has_unsent_before_gift(&self) -> bool {
         self.entries.get(self.sent_count).is_some_and(|entry| entry.0 < self.last_fence)
+    }
+
+    pub fn get_last_fence(&self) -> Position {
+        self.last_fence
     }
 
     /// Whether a call after the latest gift was never sent.

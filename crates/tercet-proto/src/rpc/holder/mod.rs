@@ -45,6 +45,7 @@ pub(super) enum HolderTimer {
     Call(CallId),
     /// The restoration with this number.
     Restoration(u64),
+    Inheritance,
 }
 
 impl Tables {
@@ -55,6 +56,7 @@ impl Tables {
             match timer {
                 HolderTimer::Reference(id) if self.references[id].is_restoring => self.handle_gift_timeout(id),
                 HolderTimer::Restoration(number) => self.handle_restoration_timeout(number),
+                HolderTimer::Inheritance => self.purge_inheritance(),
                 HolderTimer::Reference(id) => self.handle_handoff_timeout(id),
                 HolderTimer::Revoker(id) => self.handle_revocation_timeout(id),
                 HolderTimer::Call(id) => self.handle_call_timeout(id),

@@ -75,6 +75,10 @@ pub(in crate::rpc) struct Import {
     /// The position that the host gives to the next call.
     pub next_position: Position,
     pub certificates: IssuedCertificates,
+    /// While the host is restarting: the calls from this position on wait for its successor.
+    pub flush_end: Position,
+    /// A gift waits for that successor.
+    pub withholds_gifts: bool,
     /// Its part of the session's credit.
     pub(super) used_bytes: usize,
     /// Present while its next call waits for the session's credit.

@@ -97,6 +97,11 @@ impl Restoration {
         self.references.is_empty() && self.revokers.is_empty()
     }
 
+    /// Whether the host has announced its restart, so that its successor is about to answer.
+    pub fn is_planned(&self) -> bool {
+        self.cause == ReferenceError::Session(SessionError::Restarted)
+    }
+
     pub fn prepare_dial(&self, now: Time) -> (Dial, Credential) {
         let HostCredential { generation, addresses, identifier, key, giver, .. } = &*self.credential;
         let (identifier, expected_delay) = (identifier.clone(), Duration::ZERO);
@@ -171,7 +176,13 @@ impl Tables {
                 _ => Duration::ZERO,
             };
             (restoration.cause, restoration.started_at) = (cause.clone(), self.now.saturating_sub(silence));
-            self.schedule_attempt(credential.generation, self.now + delay);
+            if restoration.is_planned() && delay.is_zero() {
+                // The handshake starts before any withheld certificate can start another.
+                restoration.timer_number = 0;
+                self.outbox.push(Task::AttemptRestoration(Box::new(credential.generation)));
+            } else {
+                self.schedule_attempt(credential.generation, self.now + delay);
+            }
         }
         self.restorations.entries.get_mut(&credential.generation).expect("it was just inserted")
     }
@@ -214,6 +225,13 @@ impl Tables {
             |generation: &_| self.restorations.entries.get(generation).is_some_and(|own| own.timer_number == number);
         if let Some(generation) = self.restorations.waiting.remove(&number).filter(is_latest) {
             self.outbox.push(Task::AttemptRestoration(Box::new(generation)));
+        }
+    }
+
+    /// Forgets the inherited certificates once they have expired.
+    pub fn purge_inheritance(&mut self) {
+        if let Some(expiry) = self.node.inheritance.remove_expired(self.now) {
+            self.holder_timers.arm(&mut Timer::default(), HolderTimer::Inheritance, expiry);
         }
     }
 

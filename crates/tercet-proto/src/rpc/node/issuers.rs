@@ -30,6 +30,11 @@ impl NodeState {
         lock(&self.issuers).remove(&id);
     }
 
+    /// Returns `None` if the session's certificates are void, or it can have issued none.
+    pub fn find_certificate_key(&self, id: SessionId) -> Option<(Secret, Issuer)> {
+        lock(&self.issuers).get(&id).map(|(issuer, key)| (***key, issuer.clone()))
+    }
+
     /// Authenticates a certificate. Its issuer's session judges the expiry and the serial.
     pub fn verify_certificate(
         &self,

@@ -1,5 +1,6 @@
 //! What the partitions of a node share. Calls and replies touch none of it.
 
+mod inheritance;
 mod issuers;
 mod objects;
 mod publications;
@@ -9,16 +10,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
+pub(super) use self::inheritance::InheritedGift;
 pub(super) use self::issuers::Issuer;
 pub(super) use self::objects::{Object, Objects};
 pub(super) use self::publications::{Publications, compute_lookup_proof, compute_publication_id};
 pub(super) use self::rights::{GroupMembers, RevocationGroup, Rights};
 use super::frame::CredentialIdentifier;
+use super::partition::Restart;
 use crate::handshake::{Authorization, LocalNode};
 use crate::memory::Quota;
 use crate::rpc::persistence::CredentialClaims;
 use crate::wire::Wire;
-use crate::{NodeId, StoredState, Time, Uri};
+use crate::{NodeId, ReferenceError, StoredState, Time, Uri};
 use std::time::Duration;
 
 /// The handshakes of all returning holders share one class of the admission queue.
@@ -29,6 +32,7 @@ pub(super) struct NodeState {
     pub name: OnceLock<String>,
     pub objects: Objects,
     issuers: issuers::Issuers,
+    pub inheritance: inheritance::Inheritance,
     pub publications: Publications,
     /// Present if the node has a state directory.
     pub stored_state: OnceLock<Arc<StoredState>>,
@@ -49,6 +53,7 @@ impl NodeState {
             name,
             objects,
             issuers,
+            inheritance: Default::default(),
             publications,
             stored_state,
             quota,
@@ -56,6 +61,10 @@ impl NodeState {
             has_imports,
             session_count,
         }
+    }
+
+    pub fn get_incarnation(&self) -> crate::identity::Incarnation {
+        self.local.incarnation
     }
 
     pub fn create_uri(&self, name: &str) -> Uri {
@@ -88,18 +97,44 @@ impl NodeState {
     }
 
     /// Computes the key of a handshake's credential. Expiry and single use are judged at redemption.
-    pub fn authorize(&self, now: Time, initiator: NodeId, identifier: &[u8]) -> Option<Authorization> {
-        let create_authorization =
-            |key, class, giver| Authorization { key, class, expected_delay: Duration::ZERO, giver, is_expired: false };
-        Some(match CredentialIdentifier::decode_exact(identifier).ok()? {
+    pub fn authorize(
+        &self,
+        now: Time,
+        restart: &Restart,
+        initiator: NodeId,
+        identifier: &[u8],
+    ) -> Option<Authorization> {
+        let identifier = CredentialIdentifier::decode_exact(identifier).ok()?;
+        let restart_delay =
+            restart.compute_retry_delay(now, matches!(identifier, CredentialIdentifier::Certificate(_)));
+        let create_authorization = |key, class, giver| Authorization {
+            key,
+            class,
+            expected_delay: Duration::ZERO,
+            giver,
+            is_expired: false,
+            restart_delay,
+        };
+        Some(match identifier {
             CredentialIdentifier::Publication(id) => {
                 let key = self.publications.compute_proof(id, initiator)?;
                 create_authorization(key, u128::from_be_bytes(id) as u64, None)
             }
             CredentialIdentifier::Certificate(claims) => {
-                let ((issuer, key), is_expired) = (self.find_issuer(initiator, &claims).ok()?, claims.expiry() <= now);
-                let giver = (!is_expired).then_some(issuer.node_id);
-                Authorization { key, class: claims.issuer.0, expected_delay: claims.expected_delay, giver, is_expired }
+                let (giver, key) = match self.find_issuer(initiator, &claims) {
+                    Err(ReferenceError::HostRestarted) => self.inheritance.find_issuer(&claims)?,
+                    result => result.map(|(issuer, key)| (issuer.node_id, key)).ok()?,
+                };
+                let is_expired = claims.expiry() <= now;
+                let giver = (!is_expired).then_some(giver);
+                Authorization {
+                    key,
+                    class: claims.issuer.0,
+                    expected_delay: claims.expected_delay,
+                    giver,
+                    is_expired,
+                    restart_delay,
+                }
             }
             CredentialIdentifier::Restoration(identifier) => {
                 let claims = CredentialClaims::decode_exact(&identifier).ok()?;

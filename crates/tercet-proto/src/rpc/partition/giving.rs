@@ -10,7 +10,7 @@ use crate::rpc::holder::{DeferredGift, FencedGift, Offer, OutgoingGift, Recipien
 use crate::rpc::ids::Route;
 use crate::rpc::message::{Descriptor, MAX_WORMHOLES};
 use crate::rpc::node::Rights;
-use crate::rpc::session::{Context, Fork, imports};
+use crate::rpc::session::{ActiveSession, Context, Fork, imports};
 use crate::rpc::signer::NewCertificate;
 use crate::{Features, ForeignGift, NodeId, ReferenceError, ReferenceId};
 
@@ -56,7 +56,12 @@ pub(in crate::rpc) fn create_offers(
 /// Returns the route of a gift's reference, once that is confirmed and a certificate would have the right date.
 pub(in crate::rpc) fn poll_gift(partition: &mut Partition, gift: &FencedGift) -> Poll<Result<Route, ReferenceError>> {
     let route = std::task::ready!(partition.tables.poll_gift(gift))?;
-    if partition.sessions.get(route.session).is_some_and(|session| session.link.is_peer_time_unverified()) {
+    let Some(session) = partition.sessions.get(route.session) else { return Poll::Ready(Ok(route)) };
+    let (is_restarting, is_time_unverified) = (session.peer.is_restarting(), session.link.is_peer_time_unverified());
+    let withhold = |session: &mut ActiveSession| imports::withhold_gift(&mut session.context, gift);
+    if is_restarting && partition.with_session(route.session, withhold) == Some(true) {
+        return Poll::Pending;
+    } else if is_time_unverified {
         partition.update_context(route.session, |context| imports::await_host_clock(context, gift.gift.reference));
         return Poll::Pending;
     }

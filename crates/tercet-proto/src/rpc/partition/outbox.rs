@@ -13,7 +13,7 @@ use crate::{Event, ForeignGift, NodeId, ReferenceError, ReferenceId, StreamError
 #[derive(Default)]
 pub(in crate::rpc) struct Outbox {
     pub partition: u8,
-    pub(super) partition_count: u8,
+    pub partition_count: u8,
     tasks: VecDeque<Task>,
     local_messages: VecDeque<Task>,
     pub remote_messages: VecDeque<(usize, PartitionMessage)>,

@@ -72,11 +72,14 @@ impl Partition {
             return Ok(if is_queued.transpose()? == Some(true) { packet.len() } else { length });
         }
         // The message is repeated until it reaches the successor. A refusal would break the references that it restores.
-        if self.tables.phase == Phase::Closed && self.tables.node.stored_state.get().is_some() {
+        let has_successor = self.tables.node.stored_state.get().is_some() || self.tables.restart.is_stopped();
+        if self.tables.phase == Phase::Closed && has_successor {
             return Err(Malformed);
         }
         let (mut context, responder) = self.transport.borrow_handshakes();
-        let authorize = |initiator, credential: &_| self.tables.node.authorize(self.tables.now, initiator, credential);
+        let authorize = |initiator, credential: &_| {
+            self.tables.node.authorize(self.tables.now, &self.tables.restart, initiator, credential)
+        };
         #[cfg(test)]
         let authorize =
             |id, credential: &_| self.tables.link_recorder.override_authorization(authorize(id, credential));

@@ -57,6 +57,10 @@ fn wait_for_handshake(context: &mut Context, id: ReferenceId) {
 /// Adds a session that a peer has started. Its first message may be a replay, so it closes no other session of that peer.
 /// If the peer has `max_sessions_per_peer` unconfirmed ones, it stays half-open until the initiator answers.
 pub(super) fn accept_session(partition: &mut Partition, agreement: Agreement) {
+    // Without a response, the initiator repeats its message to the successor.
+    if partition.tables.restart.is_stopped() {
+        return;
+    }
     let unconfirmed_count = find_accepted_sessions(partition, agreement.node_id, false).len();
     if unconfirmed_count >= partition.tables.config.max_sessions_per_peer {
         let (mut context, responder) = partition.transport.borrow_handshakes();
@@ -81,7 +85,8 @@ pub(super) fn insert_accepted_session(partition: &mut Partition, agreement: Agre
 /// Applies the limits to a session that a peer has started.
 fn admit_session(partition: &mut Partition, node_id: NodeId, incarnation: Incarnation) -> Result<(), SessionError> {
     if partition.tables.phase == Phase::Closed {
-        return Err(SessionError::Shutdown);
+        let is_restart = partition.tables.restart.is_stopped();
+        return Err(if is_restart { SessionError::Restarted } else { SessionError::Shutdown });
     }
     let Config { max_sessions, max_sessions_per_peer, .. } = *partition.tables.config;
     let confirmed = find_accepted_sessions(partition, node_id, true);
@@ -153,13 +158,18 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
     let (mut handshakes, mut must_wait) = (Vec::new(), false);
     for (key, session @ Session { link, .. }) in sessions.find_live(capability.host()) {
         let dial = session.peer.dial.as_ref().filter(|dial| dial.addresses == capability.addresses());
+        if awaits_successor(partition, session, origin) {
+            return Some(Selection::WaitFor(vec![key]));
+        }
         match (session.peer.info(), dial, origin) {
             (Some(_), Some(_), Origin::Publication(_))
                 if !link.is_suspect() && session.imports.host_state() == ReferenceState::Healthy =>
             {
                 return Some(Selection::Use(key));
             }
-            (Some(info), _, Origin::Certificate { incarnation, .. }) if info.incarnation == incarnation => {
+            (Some(info), _, Origin::Certificate { incarnation, .. })
+                if info.incarnation == incarnation || is_successor(&session.peer, incarnation) =>
+            {
                 if session.peer.dial.is_some() {
                     return Some(Selection::Use(key));
                 }
@@ -188,6 +198,27 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
     let share = tables.config.max_sessions_per_peer / 2 / usize::from(tables.outbox.partition_count);
     must_wait |= handshakes.len() >= share.clamp(1, MAX_PARALLEL_HANDSHAKES);
     selection.or(must_wait.then_some(Selection::WaitFor(handshakes)))
+}
+
+/// Whether a capability of `origin` waits for the end of a restarting host's session, or for the handshake that replaces it.
+fn awaits_successor(partition: &Partition, Session { peer, .. }: &Session, origin: Origin) -> bool {
+    match (peer.info(), peer.dial.as_ref().map(|dial| dial.origin), origin) {
+        (Some(info), _, Origin::Certificate { incarnation, .. }) => {
+            peer.withholds_certificates() && (info.incarnation == incarnation || is_successor(peer, incarnation))
+        }
+        (Some(_), ..) => peer.is_restarting(),
+        (None, Some(Origin::Restoration(generation)), _) => {
+            partition.tables.restorations.entries.get(&generation).is_some_and(|own| own.is_planned())
+        }
+        (None, ..) => false,
+    }
+}
+
+/// Whether the peer of an established session has accepted a credential of `incarnation`, and so judges its certificates.
+fn is_successor(peer: &Peer, incarnation: Incarnation) -> bool {
+    let has_dialed =
+        |dial: &Dial| matches!(dial.origin, Origin::Certificate { incarnation: own, .. } if own == incarnation);
+    peer.extras.predecessor == Some(incarnation) || peer.dial.as_deref().is_some_and(has_dialed)
 }
 
 /// The session counts against the giver that made this node dial.

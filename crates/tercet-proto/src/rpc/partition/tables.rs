@@ -6,6 +6,7 @@ use std::sync::Arc;
 use slotmap::SlotMap;
 
 use super::bulk_methods::BulkMethods;
+use super::restart::Restart;
 use super::{ExportMessage, Outbox, STEP_SIZE, SessionMessage};
 use crate::io::SessionKey;
 use crate::rpc::holder::{CallBudgets, Calls, HolderTimer, Reference, Restorations, Revokers};
@@ -24,6 +25,7 @@ pub(in crate::rpc) struct Tables {
     pub config: Arc<Config>,
     pub node: Arc<NodeState>,
     pub phase: Phase,
+    pub restart: Restart,
     pub outbox: Outbox,
 
     pub references: SlotMap<ReferenceId, Reference>,
@@ -88,6 +90,7 @@ impl Tables {
             outbox,
             node,
             phase: Phase::Running,
+            restart: Restart::default(),
             reports_dropped_calls: false,
             #[cfg(test)]
             link_recorder: Default::default(),

@@ -4,6 +4,7 @@
 
 #[cfg(feature = "fuzzing")]
 pub(super) mod fuzzing;
+mod handover;
 mod key;
 mod log;
 mod state_file;
@@ -15,6 +16,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
+pub(super) use self::handover::{ExportEntry, FenceBound, IssuerEntry, Origin};
+pub use self::handover::{HandoverError, HandoverRecord};
 pub use self::key::{ObjectKey, ObjectKeyError};
 pub(super) use self::log::RevokerName;
 use self::log::{Entry, Stamp};
@@ -158,6 +161,10 @@ impl StoredState {
             false => waiter.withhold_confirmation(),
         }
         members
+    }
+
+    pub(super) fn get_origin(&self) -> Origin {
+        Origin { fingerprint: self.keys.fingerprint, generation: lock(&self.log).contents.generation }
     }
 
     pub(super) fn start_period(&self, now: Time) -> TokenPeriod {

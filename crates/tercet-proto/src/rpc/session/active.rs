@@ -68,6 +68,7 @@ impl ActiveSession<'_> {
     pub fn handle_established(&mut self, info: Box<SessionInfo>) {
         crate::log_line!(DEBUG, peer = ?self.context.peer.node_id, "session established");
         self.context.peer.info = Some(info);
+        self.exports.announce_restart(&mut self.context);
         imports::handle_established(&mut self.context);
         self.exports.update_all(&mut self.context, |export, context| export.send_confirmation(context, Duration::ZERO));
     }
@@ -151,6 +152,13 @@ impl ActiveSession<'_> {
         }
     }
 
+    /// Like [`Self::close`], but waits for no acknowledgement, since the node reads no further packet.
+    pub fn close_for_restart(&mut self) {
+        self.context.link.close(SessionError::Restarted);
+        self.context.link.skip_flush();
+        self.end(&ReferenceError::Session(SessionError::LocalShutdown), self.context.now());
+    }
+
     fn end_link(&mut self, error: &ReferenceError) {
         // A giver that is cut off issues certificates until its session ends. But the lease bounds what a dead one pins.
         let last_issue = match error {
@@ -202,7 +210,11 @@ impl ActiveSession<'_> {
             link.request_deferred_ack();
         }
         link.set_awaiting(
-            imports.is_awaiting_peer() || streams.len() > 0 || self.exports.is_awaiting_peer() || awaits_delivery,
+            imports.is_awaiting_peer()
+                || peer.is_restarting()
+                || streams.len() > 0
+                || self.exports.is_awaiting_peer()
+                || awaits_delivery,
         );
         link.set_may_give(imports.len() > 0);
         let wake_at = tables.wake_peer_waiters(link.key()).then(|| tables.now + RETRY_INTERVAL);
@@ -249,7 +261,8 @@ impl ActiveSession<'_> {
 
     #[inline]
     fn awaits_delivery(&self) -> bool {
-        self.context.tables.phase != Phase::Running && self.context.peer.lacks_delivery(&self.context.link)
+        let Context { tables, peer, link, .. } = &self.context;
+        (tables.phase != Phase::Running || tables.restart.is_started()) && peer.lacks_delivery(link)
     }
 
     fn schedule_advance(&mut self) {

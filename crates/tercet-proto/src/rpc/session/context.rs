@@ -92,6 +92,14 @@ impl Context<'_> {
         })
     }
 
+    /// Like [`Self::send`], for a frame with a token or an outcome, for whose acknowledgement a restart waits.
+    pub fn send_answer(&mut self, frame: &ImportFrame) {
+        self.send(frame);
+        if self.tables.restart.is_started() {
+            self.peer.require_delivery(&self.link);
+        }
+    }
+
     pub fn send_deferred_frames(&mut self) {
         let frames = std::mem::take(&mut self.peer.deferred_frames);
         if !frames.is_empty() {

@@ -6,6 +6,7 @@ use crate::Time;
 use crate::lazy_box::Empty;
 use crate::rpc::frame::ImportFrame;
 use crate::rpc::ids::{DependencyRelease, Fence, Position};
+use crate::rpc::persistence::FenceBound;
 
 /// The memory of one record.
 pub(super) const DROP_BYTES: usize = 64;
@@ -95,6 +96,21 @@ impl DropLog {
             decided.iter().chain(self.undecided.range(..fence.end).map(|(_, dependency_release)| dependency_release));
         fence == Fence::FAILED
             || dependency_releases.any(|&dependency_release| fence.requires_call(Position(0), dependency_release))
+    }
+
+    /// Summarizes [`Self::affects`] for a successor, which may refuse more gifts.
+    pub fn create_fence_bound(&self, finished_end: Position) -> FenceBound {
+        let decided = self.decided.iter().map(|(position, (dependency_release, _))| (position, dependency_release));
+        let mut bound = FenceBound {
+            finished_end,
+            first_drop: Position(u64::MAX),
+            dependency_release: DependencyRelease { last_fence: Position(0) },
+        };
+        for (&position, &dependency_release) in decided.chain(&self.undecided) {
+            bound.first_drop = bound.first_drop.min(position);
+            bound.dependency_release = bound.dependency_release.max(dependency_release);
+        }
+        bound
     }
 
     fn find_dependency_release_before(&self, end: Position) -> Option<DependencyRelease> {

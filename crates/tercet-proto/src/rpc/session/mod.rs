@@ -25,7 +25,7 @@ pub(super) use self::context::{Context, StreamOwner};
 pub(super) use self::export::{BusyReport, Export, Fork, Parent};
 pub use self::exports::RestoreRequest;
 use self::exports::Usage;
-pub(super) use self::exports::{Exports, Redemption};
+pub(super) use self::exports::{Exports, NumberSet, Redemption};
 use self::imports::Imports;
 pub(super) use self::peer::{Peer, SessionState};
 pub(super) use self::silent_giver::{find_interruption, interrupt_call, interrupt_stream};

@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::exports::TokenIssuer;
+use super::exports::{SuspensionAnswer, TokenIssuer};
+use super::imports::HostRestart;
 use crate::handshake::SessionInfo;
+use crate::identity::Incarnation;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::link::SessionLink;
 use crate::memory::{MemoryAccount, Permit, Quota, Resource};
@@ -74,10 +76,24 @@ pub(in crate::rpc) struct PeerExtras {
     pub(super) token_issuer: Option<Box<TokenIssuer>>,
     /// For the peer's objects: its latest one.
     pub credential: Option<Arc<HostCredential>>,
+    /// The incarnation whose references were restored in this session. The peer judges its certificates too.
+    pub predecessor: Option<Incarnation>,
+    /// Present while the peer is restarting.
+    pub(super) host_restart: Option<Box<HostRestart>>,
+    /// For this node's restart.
+    pub(super) suspension_answer: Option<SuspensionAnswer>,
 }
 
 impl Empty for PeerExtras {
-    const EMPTY: &'static Self = &Self { name: String::new(), giver: None, token_issuer: None, credential: None };
+    const EMPTY: &'static Self = &Self {
+        name: String::new(),
+        giver: None,
+        token_issuer: None,
+        credential: None,
+        predecessor: None,
+        host_restart: None,
+        suspension_answer: None,
+    };
 }
 
 impl Peer {

@@ -21,6 +21,7 @@ mod pipelines;
 mod prerequisites;
 mod replays;
 mod reserved_results;
+mod restart;
 mod restoration;
 mod retention;
 mod sessions;

@@ -10,11 +10,11 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// A network whose `HOST` has a state directory.
 #[derive(derive_more::Deref, derive_more::DerefMut)]
-struct Cluster {
+pub(super) struct Cluster {
     #[deref]
     #[deref_mut]
     network: Network,
-    state: Arc<StoredState>,
+    pub state: Arc<StoredState>,
     file: Vec<u8>,
     start_count: u8,
 }
@@ -34,8 +34,13 @@ fn open_state(file: Option<&[u8]>, config: &Config, now: Time) -> (Arc<StoredSta
 
 impl Cluster {
     /// Also returns `CALLER`'s reference to a persistent object.
-    fn new(config: &Config) -> (Self, ReferenceId) {
-        let (mut network, (state, file)) = (Network::new(config), open_state(None, config, Time::ZERO));
+    pub fn new(config: &Config) -> (Self, ReferenceId) {
+        Self::with_configs([config; 3].map(Config::clone))
+    }
+
+    pub fn with_configs(configs: [Config; 3]) -> (Self, ReferenceId) {
+        let (state, file) = open_state(None, &configs[HOST], Time::ZERO);
+        let mut network = Network::with_configs(configs);
         network.endpoints[HOST].set_stored_state(state.clone());
         let mut cluster = Self { network, state, file, start_count: 0 };
         let object = cluster.create_object();
@@ -49,7 +54,7 @@ impl Cluster {
         self.endpoints[HOST].create_persistent_object(Default::default(), 1.into()).unwrap().1
     }
 
-    fn restart_host(&mut self, config: &Config) {
+    pub fn restart_host(&mut self, config: &Config) {
         self.start_count += 1;
         (self.state, self.file) = open_state(Some(&self.file), config, self.now);
         let (key, addresses) = (NodeKey::from_bytes([HOST as u8; 32]), vec![create_address(HOST).into()]);
@@ -60,7 +65,7 @@ impl Cluster {
         (self.rejected, self.isolated) = (None, None);
     }
 
-    fn write_state(&mut self, is_durable: bool) {
+    pub fn write_state(&mut self, is_durable: bool) {
         let write = self.state.poll_write(self.now).unwrap();
         if is_durable {
             write.apply_to(&mut self.file);
@@ -68,12 +73,12 @@ impl Cluster {
         self.endpoints[HOST].finish_state_write(write, is_durable);
     }
 
-    fn has_restore_request(network: &mut Network) -> bool {
+    pub fn has_restore_request(network: &mut Network) -> bool {
         network.events[HOST].iter().any(|event| matches!(event, Event::RestoreRequested(_)))
     }
 
     /// Returns the number of restorations.
-    fn finish_loads(&mut self) -> usize {
+    pub fn finish_loads(&mut self) -> usize {
         let (object, mut count) = (self.create_object(), 0);
         for event in self.take_events(HOST) {
             if let Event::RestoreRequested(request) = event {
@@ -86,7 +91,7 @@ impl Cluster {
     }
 
     /// Returns `CALLEE`'s confirmed gift.
-    fn give_reference(&mut self, gift: &Gift) -> ReferenceId {
+    pub fn give_reference(&mut self, gift: &Gift) -> ReferenceId {
         let recipient = self.endpoints[CALLEE].0.tables.node.id;
         let Poll::Ready(Ok(certificate)) = self.endpoints[CALLER].issue_certificate(gift, recipient) else { panic!() };
         let id = self.endpoints[CALLEE].redeem(certificate);
@@ -94,11 +99,11 @@ impl Cluster {
         id
     }
 
-    fn get_state(&mut self, holder: usize, reference: ReferenceId) -> ReferenceState {
+    pub fn get_state(&mut self, holder: usize, reference: ReferenceId) -> ReferenceState {
         self.endpoints[holder].reference(reference).watch_state()
     }
 
-    fn is_revocation_confirmed(&mut self) -> bool {
+    pub fn is_revocation_confirmed(&mut self) -> bool {
         self.take_events(CALLER).iter().any(|event| matches!(event, Event::Revoked { result: Ok(()), .. }))
     }
 }

@@ -249,3 +249,11 @@ fn keep_the_bytes_of_restoration() {
     assert_eq!(ExportFrame::Restore { reference: REFERENCE, token: &[5] }.encode_to_vec(), [64, 0xac, 2, 1, 5]);
     assert_eq!(CredentialIdentifier::Restoration(vec![1]).encode_to_vec(), [2, 1, 1]);
 }
+
+#[test]
+fn keep_the_bytes_of_planned_restarts() {
+    assert_eq!(ImportFrame::Restarting { attempt: 2, has_record: true }.encode_to_vec(), [99, 2, 1]);
+    assert_eq!(ImportFrame::RestartCancelled.encode_to_vec(), [100]);
+    assert_eq!(ExportFrame::Suspended { attempt: 2, may_give: false }.encode_to_vec(), [65, 2, 0]);
+    assert_eq!(SessionError::Restarted.encode_to_vec(), [16, 0]);
+}

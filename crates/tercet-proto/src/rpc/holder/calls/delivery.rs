@@ -53,6 +53,7 @@ impl Tables {
     /// Once the host has dropped a call of `reference`, it learns which of the later ones are awaited.
     pub fn record_drop(&mut self, reference: ReferenceId, position: Position) {
         let list = &mut self.references[reference].calls;
+        list.last_drop_fence = list.last_fence;
         if !std::mem::replace(&mut list.has_drops, true) {
             for id in list.sent() {
                 let call = &mut self.calls.entries[id];
@@ -127,7 +128,7 @@ impl Tables {
         }
         // Only the host has known which gifts its drops affect.
         if std::mem::take(&mut list.has_drops) {
-            list.record_lost_call(Position(0), DependencyRelease::NONE);
+            list.record_lost_call(Position(0), DependencyRelease { last_fence: list.last_drop_fence });
         }
         list.blocker = None;
         for id in ids {

@@ -236,13 +236,13 @@ impl Export {
         let frame = ImportFrame::Dropped { call, reason, stops_queue };
         match self.withholds_drops {
             true => self.drops.withheld.push(frame),
-            false => _ = context.send(&frame),
+            false => context.send_answer(&frame),
         }
     }
 
     pub(super) fn send_withheld_drops(&mut self, context: &mut Context) {
         if std::mem::take(&mut self.withholds_drops) && !self.drops.withheld.is_empty() {
-            std::mem::take(&mut self.drops.withheld).iter().for_each(|frame| _ = context.send(frame));
+            std::mem::take(&mut self.drops.withheld).iter().for_each(|frame| context.send_answer(frame));
         }
     }
 

@@ -119,6 +119,11 @@ impl Export {
         (self.may_be_replay, self.withholds_drops) = (true, true);
     }
 
+    /// Like [`Self::set_parent`], for a certificate of an earlier incarnation, whose serial is consumed already.
+    pub fn set_inherited(&mut self, start_deadline: Time) {
+        (self.start_deadline, self.withholds_drops) = (Some(start_deadline), true);
+    }
+
     pub fn quota(&self) -> Option<&Quota> {
         self.permit.as_ref().map(Permit::quota)
     }
@@ -257,12 +262,19 @@ impl Export {
             if object.get_object_key().is_some() {
                 super::exports::send_token(context, self, self.number);
             }
-            if context.tables.phase != Phase::Running {
+            if context.tables.phase != Phase::Running || context.is_draining_for_restart() {
                 context.send(&ImportFrame::Draining);
             }
             let (reference, has_imports) = (self.number, context.tables.node.has_imports());
             let wait = context.link.get_features().contains(Features::TIMINGS).then_some(wait);
-            context.send(&ImportFrame::Confirm { reference, object_number, is_open, interface, has_imports, wait });
+            context.send_answer(&ImportFrame::Confirm {
+                reference,
+                object_number,
+                is_open,
+                interface,
+                has_imports,
+                wait,
+            });
             // The check of a deferred start cannot wait for a round trip.
             if object.options.defers_start && self.start_deadline != ACCEPTED {
                 context.send(&ImportFrame::RequestAccept(reference));
@@ -337,7 +349,7 @@ impl Export {
                 log_refusal(context, &error);
             }
             let first_unstarted = is_proof.then_some(first_unstarted);
-            context.send(&ImportFrame::Break { reference: self.number, error, first_unstarted });
+            context.send_answer(&ImportFrame::Break { reference: self.number, error, first_unstarted });
         }
         if is_proof {
             self.send_withheld_drops(context);
@@ -353,7 +365,7 @@ impl Export {
             return self.fail(context, error);
         }
         self.truncate_queue(context, position, error.clone());
-        context.send(&ImportFrame::Break { reference: self.number, error, first_unstarted: Some(position) });
+        context.send_answer(&ImportFrame::Break { reference: self.number, error, first_unstarted: Some(position) });
     }
 
     /// Discards the calls from `position` on, and accepts no more. The gifts that require one of them fail with `error`.
@@ -484,7 +496,7 @@ pub(super) fn refuse_reference(
     is_proof: bool,
 ) {
     log_refusal(context, &error);
-    context.send(&ImportFrame::Break { reference, error, first_unstarted: is_proof.then_some(Position(0)) });
+    context.send_answer(&ImportFrame::Break { reference, error, first_unstarted: is_proof.then_some(Position(0)) });
 }
 
 fn log_refusal(context: &Context, error: &ReferenceError) {

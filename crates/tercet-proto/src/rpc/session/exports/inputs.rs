@@ -86,6 +86,9 @@ impl Exports {
                     }
                 }
             }
+            ExportFrame::Suspended { attempt, may_give } => {
+                context.peer.extras.suspension_answer = Some(super::SuspensionAnswer { attempt, may_give });
+            }
             ExportFrame::Issued(history) => {
                 let max_expiry = context.now() + context.config().certificate_ttl;
                 self.awaited_certificates.get_or_insert_default().record_report(history, max_expiry);

@@ -14,6 +14,7 @@ use crate::rpc::frame::NumberBlock;
 use crate::rpc::ids::Serial;
 use crate::rpc::node::{GroupMembers, RevocationGroup, Rights};
 use crate::rpc::partition::{ExportMessage, Revocation};
+use crate::wire::{Malformed, Wire};
 use crate::{Limit, LimitError, ReferenceError, RevokerId, Time};
 
 const RECORD_BYTES: usize = 48;
@@ -45,20 +46,46 @@ struct Records {
 }
 
 /// Serials and revokers are consecutive, so each record is the bitmap of a [`NumberBlock`] with its last expiry.
-#[derive(Default, derive_more::Deref, derive_more::DerefMut)]
-struct NumberSet(BTreeMap<u64, (u64, Time)>);
+#[derive(Clone, Default, derive_more::Deref, derive_more::DerefMut)]
+pub(in crate::rpc) struct NumberSet(BTreeMap<u64, (u64, Time)>);
 
 impl NumberSet {
     /// Returns whether all numbers of `block` are new.
-    fn insert_block(&mut self, block: NumberBlock, expiry: Time) -> bool {
+    pub fn insert_block(&mut self, block: NumberBlock, expiry: Time) -> bool {
         let (bitmap, last_expiry) = self.entry(block.index).or_default();
         *last_expiry = expiry.max(*last_expiry);
         std::mem::replace(bitmap, *bitmap | block.bitmap) & block.bitmap == 0
     }
 
+    pub fn contains(&self, number: u64) -> bool {
+        self.get_bits_from(number) & 1 == 1
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.len() * RECORD_BYTES
+    }
+
     /// Bit 0 of the result stands for `number`. The bits beyond its block are zero.
     fn get_bits_from(&self, number: u64) -> u64 {
         self.get(&(number / 64)).map_or(0, |&(bitmap, _)| bitmap >> (number % 64))
+    }
+}
+
+impl Wire<'_> for NumberSet {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.len().encode(output);
+        for (&index, &(bitmap, last_expiry)) in self.iter() {
+            NumberBlock { index, bitmap }.encode(output);
+            last_expiry.encode(output);
+        }
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        let mut set = Self::default();
+        for _ in 0..usize::decode(input)? {
+            set.insert_block(NumberBlock::decode(input)?, Time::decode(input)?);
+        }
+        Ok(set)
     }
 }
 
@@ -81,6 +108,12 @@ impl Ledger {
 
     pub fn byte_count(&self) -> usize {
         self.0.as_ref().map_or(0, |records| self.len() * RECORD_BYTES + records.groups.len() * GROUP_BYTES)
+    }
+
+    /// Returns the redeemed serials, and the revoked revokers unless one of those had no room for a record.
+    pub fn clone_number_sets(&self) -> (NumberSet, Option<NumberSet>) {
+        let Some(records) = &self.0 else { return (NumberSet::default(), Some(NumberSet::default())) };
+        (records.redeemed.clone(), records.overflow.is_none().then(|| records.revoked.clone()))
     }
 
     /// Checks that the record of another redemption has room.
@@ -229,7 +262,7 @@ impl Ledger {
     }
 
     fn check_revokers(&self, ids: &[RevokerId]) -> Result<(), ReferenceError> {
-        let is_revoked = |id: &RevokerId| self.0.as_ref().is_some_and(|own| own.revoked.get_bits_from(id.0) & 1 == 1);
+        let is_revoked = |id: &RevokerId| self.0.as_ref().is_some_and(|own| own.revoked.contains(id.0));
         if ids.iter().any(is_revoked) { Err(ReferenceError::Revoked) } else { Ok(()) }
     }
 

@@ -7,6 +7,7 @@ mod inputs;
 mod ledger;
 mod redemption;
 mod reply;
+mod restart;
 mod restoration;
 mod teardown;
 
@@ -17,7 +18,9 @@ use derive_more::{Add, Sub};
 
 use self::drain::AwaitedCertificates;
 pub(super) use self::drain::compute_last_issue;
+pub(in crate::rpc) use self::ledger::NumberSet;
 pub(in crate::rpc) use self::redemption::Redemption;
+pub(super) use self::restart::SuspensionAnswer;
 pub use self::restoration::RestoreRequest;
 pub(super) use self::restoration::{TokenIssuer, offer_restoration, send_token};
 use super::Context;
@@ -236,7 +239,7 @@ impl Exports {
         !self.delaying_gifts.is_empty() || self.awaited_certificates.as_ref().is_some_and(|own| own.lacks_report())
     }
 
-    pub(super) fn is_busy(&self) -> bool {
+    pub fn is_busy(&self) -> bool {
         self.usage().call_count() > 0 || !self.placeholders.is_empty()
     }
 

@@ -51,6 +51,9 @@ impl Exports {
     ) {
         let issuer = match context.tables.node.verify_certificate(context.peer.node_id, &claims, &mac, context.now()) {
             Ok(issuer) => issuer,
+            Err(ReferenceError::HostRestarted) => {
+                return self.redeem_inherited(context, reference, (&claims, &mac), start_window);
+            }
             Err(error) => {
                 context.link.counters().certificates_refused += 1;
                 return refuse_reference(context, reference, error, false);
@@ -66,6 +69,28 @@ impl Exports {
         let refusal = export.map(|export| export.set_parent(parent, start_deadline)).err();
         let redemption = Redemption { claims, fork: Fork::new(context, reference), refusal };
         context.tables.outbox.post(issuer.address, SessionMessage::Redeem(redemption));
+    }
+
+    /// Handles a certificate that names another incarnation.
+    #[cold]
+    fn redeem_inherited(
+        &mut self,
+        context: &mut Context,
+        reference: ReferenceNumber,
+        (claims, mac): (&Claims, &Secret),
+        start_window: Duration,
+    ) {
+        let start_deadline = claims.issued_at.min(context.now()) + start_window.min(claims.ttl);
+        let gift = context.tables.node.redeem_inherited(context.now(), context.config(), claims, mac);
+        // Only the presentation that consumes the serial can run a call.
+        let is_proof = gift.is_ok();
+        match gift.and_then(|gift| self.start_inherited_redemption(context, reference, claims, gift, start_deadline)) {
+            Ok(()) => context.link.counters().certificates_accepted += 1,
+            Err(error) => {
+                context.link.counters().certificates_refused += 1;
+                refuse_reference(context, reference, error, is_proof);
+            }
+        }
     }
 
     /// Forks the export that the certificate names.

@@ -1,7 +1,7 @@
 //! Gives the peer restore tokens, renews them, and accepts those of earlier incarnations.
 
 use super::{Context, Exports};
-use crate::memory::{Permit, Resource};
+use crate::memory::{Permit, Quota, Resource};
 use crate::rpc::frame::{CredentialFrame, ImportFrame};
 use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::node::Rights;
@@ -9,7 +9,7 @@ use crate::rpc::partition::{Revocation, Tables};
 use crate::rpc::persistence::{CredentialClaims, RevokerName, TokenClaims, TokenPeriod};
 use crate::rpc::session::export::{Export, Fork, Source};
 use crate::wire::Wire;
-use crate::{Event, Features, NodeId, ObjectKey, ReferenceError, RevokerId, Time};
+use crate::{Event, Features, LimitError, NodeId, ObjectKey, ReferenceError, RevokerId, Time};
 
 /// A token has at least the other parts of its lifetime left when its host stops.
 const RENEWALS_PER_LIFETIME: u32 = 4;
@@ -22,7 +22,7 @@ pub(in crate::rpc) struct TokenIssuer {
     next_renewal: Option<ReferenceNumber>,
 }
 
-/// A valid token whose object the driver must provide, through
+/// A valid token or inherited certificate whose object the driver must provide, through
 /// [`Endpoint::finish_restoration`](crate::Endpoint::finish_restoration).
 #[derive(derive_more::Debug)]
 #[debug("RestoreRequest {{ object_key: {object_key:?}, .. }}")]
@@ -36,7 +36,18 @@ pub struct RestoreRequest {
 }
 
 impl RestoreRequest {
-    /// Returns the node that has presented the token.
+    pub(super) fn new(
+        context: &Context,
+        number: ReferenceNumber,
+        object_key: ObjectKey,
+        rights: Rights,
+        giver: &Quota,
+    ) -> Result<Box<Self>, LimitError> {
+        let _permit = giver.open_child(context.peer.node_id).acquire(Resource::References)?;
+        Ok(Box::new(Self { object_key, fork: Fork::new(context, number), rights, _permit }))
+    }
+
+    /// Returns the node that has presented it.
     pub fn get_holder(&self) -> NodeId {
         self.fork.holder
     }
@@ -55,11 +66,9 @@ impl Exports {
         let state = node.stored_state.get().ok_or(ReferenceError::RestoreRefused)?;
         let claims = state.keys.open_token(holder, token).ok_or(ReferenceError::RestoreRefused)?;
         let (rights, giver) = (state.admit_token(context.now(), holder, &claims)?, node.quota.open_path(&claims.quota));
-        let _permit = giver.open_child(holder).acquire(Resource::References)?;
+        let request = RestoreRequest::new(context, number, claims.object_key, rights, &giver)?;
         self.insert(context, number, Source::Restoration, Some(&giver))?;
-        let request =
-            RestoreRequest { object_key: claims.object_key, fork: Fork::new(context, number), rights, _permit };
-        context.tables.outbox.emit(Event::RestoreRequested(Box::new(request)));
+        context.tables.outbox.emit(Event::RestoreRequested(request));
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! The host's answers to presentations and calls.
 
 use super::descriptors::{abandon_speculation, handle_resolve, receive_references, refuse_message, resolve_promise};
-use super::{Context, find_number, issuer, notify_watchers, restoration};
+use super::{Context, find_number, issuer, notify_watchers, restart, restoration};
 use crate::rpc::frame::{ExportFrame, ImportFrame, encode_with_prefix};
 use crate::rpc::holder::{Capability, ExecutionBound, State};
 use crate::rpc::ids::{CallName, DependencyRelease, Position};
@@ -100,6 +100,8 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
         ImportFrame::Name(name) => context.peer.extras.name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].into(),
         ImportFrame::RestoreCredential(frame) => restoration::store_credential(context, *frame)?,
         ImportFrame::RestoreToken { reference, token } => restoration::store_token(context, reference, token)?,
+        ImportFrame::Restarting { attempt, has_record } => restart::handle_restarting(context, attempt, has_record),
+        ImportFrame::RestartCancelled => restart::handle_cancellation(context)?,
         ImportFrame::Draining if imports.is_draining => {}
         ImportFrame::Draining => {
             imports.is_draining = true;

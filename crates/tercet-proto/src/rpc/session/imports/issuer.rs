@@ -41,8 +41,9 @@ pub(in crate::rpc) fn issue_certificate(
     let is_third_node = !context.is_loopback() && recipient != context.peer.node_id;
     let can_redeem = context.imports.hosts_results == Some(true)
         && !info.addresses.is_empty()
+        && !context.peer.is_restarting()
         && !context.link.is_peer_time_unverified();
-    let can_share = !context.is_loopback() && !context.imports.is_draining;
+    let can_share = !context.is_loopback() && !context.imports.is_draining && !context.peer.is_restarting();
     let reference = &mut context.tables.references[gift.reference];
     if reference.is_promise() && !(is_third_node && can_redeem) {
         return None;
@@ -70,6 +71,10 @@ pub(in crate::rpc) fn issue_certificate(
         report_certificates(context, true);
     }
     Some(new)
+}
+
+pub(super) fn has_issued(context: &Context) -> bool {
+    context.imports.issuer.as_ref().is_some_and(|issuer| issuer.signer.is_some())
 }
 
 /// Passes the link's estimate of the host's clock to the gift sources, if there are any.

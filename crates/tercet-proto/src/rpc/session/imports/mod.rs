@@ -5,6 +5,7 @@ mod descriptors;
 mod host_clock;
 mod issuer;
 mod presentation;
+mod restart;
 mod restoration;
 mod sending;
 mod wormhole;
@@ -16,6 +17,8 @@ pub(super) use self::descriptors::{receive_references, refuse_message};
 pub(in crate::rpc) use self::host_clock::await_host_clock;
 pub(in crate::rpc) use self::issuer::{bind_revokers, issue_certificate};
 pub(in crate::rpc) use self::presentation::{poll_handshake, present_capability};
+pub(super) use self::restart::HostRestart;
+pub(in crate::rpc) use self::restart::withhold_gift;
 pub(super) use self::restoration::find_dialed_generation;
 pub(in crate::rpc) use self::restoration::restore_imports;
 pub(in crate::rpc) use self::sending::{send_calls, send_next_call};
@@ -191,7 +194,10 @@ pub(super) fn advance(context: &mut Context) -> Option<Time> {
         issuer::report_certificates(context, false);
     }
     update_suspicion(context);
-    restoration::release_withheld_calls(context);
+    match context.peer.is_restarting() {
+        true => _ = restart::advance_restart(context),
+        false => restoration::release_withheld_calls(context),
+    }
     issuer::update_shared_clock(context);
     host_clock::advance_clock_wait(context)
 }
@@ -240,7 +246,7 @@ pub(super) fn handle_closed_port(context: &mut Context, peer: &PeerDescription) 
 pub(super) fn fail_all(context: &mut Context, error: &ReferenceError) {
     use SessionError::*;
     repeat_presentations(context, |is_lookup, import| match error {
-        ReferenceError::Session(Idle) => true,
+        ReferenceError::Session(Idle | Restarted) => true,
         ReferenceError::Session(LeaseExpired { .. }) => is_lookup,
         ReferenceError::Session(Reset) => is_lookup || import.is_session_reused,
         ReferenceError::Session(Shutdown | PortClosed(_)) => is_lookup && import.is_session_reused,

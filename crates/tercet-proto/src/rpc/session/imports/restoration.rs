@@ -117,8 +117,9 @@ pub(super) fn watch_host_name(context: &mut Context) -> Option<()> {
 
 /// Takes the restorable references and the revokers out of a session that has ended with `error`.
 pub(super) fn suspend_imports(context: &mut Context, error: &ReferenceError) {
-    use SessionError::{Idle, LeaseExpired, Limit, Reset, Shutdown};
-    let ReferenceError::Session(cause @ (Reset | LeaseExpired { .. } | Shutdown | Idle | Limit(_))) = error else {
+    use SessionError::{Idle, LeaseExpired, Limit, Reset, Restarted, Shutdown};
+    let ReferenceError::Session(cause @ (Reset | Restarted | LeaseExpired { .. } | Shutdown | Idle | Limit(_))) = error
+    else {
         return;
     };
     if context.peer.get_credential().is_none() || context.tables.phase == Phase::Closed {
@@ -155,6 +156,7 @@ pub(super) fn suspend_imports(context: &mut Context, error: &ReferenceError) {
 /// Presents the tokens of `generation`, and binds its revokers. The session must be established with a successor.
 pub(in crate::rpc) fn restore_imports(context: &mut Context, generation: HostGeneration) {
     let Some(restoration) = context.tables.restorations.entries.remove(&generation) else { return };
+    context.peer.extras.predecessor = Some(restoration.credential.incarnation);
     context.peer.extras.credential.get_or_insert(restoration.credential);
     for (session, _) in restoration.suspect_sessions {
         context.tables.outbox.push(Task::Import(session, ImportMessage::EndObsoleteSession));
@@ -170,7 +172,7 @@ pub(in crate::rpc) fn restore_imports(context: &mut Context, generation: HostGen
         issuer::bind_revokers(context, &[revoker], None);
         context.tables.unbind_revoker(revoker, ended_session, None);
         if context.tables.revokers.is_revoked(revoker) == Some(true) {
-            // The successor accepts no certificate of the ended session.
+            // The successor's log ends the certificates of the ended session.
             let message =
                 ImportMessage::SendRevocation { revoker, last_expiry: Time::ZERO, serials: Default::default() };
             context.tables.outbox.push(Task::Import(context.link.key(), message));

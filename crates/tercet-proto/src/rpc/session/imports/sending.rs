@@ -1,7 +1,7 @@
 //! Sends the calls of one import.
 
 use super::wormhole::mark_wormhole_end;
-use super::{Context, clear_target, find_number, insert_import, restoration};
+use super::{Context, clear_target, find_number, insert_import, restart, restoration};
 use crate::rpc::frame::{CallFlags, CallFrame, ExportFrame};
 use crate::rpc::holder::{Call, Content, OutgoingGift, State};
 use crate::rpc::ids::{CallName, ReferenceNumber};
@@ -40,7 +40,9 @@ pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Opti
     let is_finished = (reference.is_unused() || reference.error().is_some()) && reference.calls.is_empty();
     if reference.is_confirmed() && !reference.import.is_unconfirmed {
         // The host learns of dropped calls, so that the fences behind them arrive.
-        let next_call = CallName { reference: reference.route?.number, position: reference.calls.find_skip_position() };
+        let (number, position) = (reference.route?.number, reference.calls.find_skip_position());
+        let position = restart::find_withheld_position(context, id).map_or(position, |end| position.min(end));
+        let next_call = CallName { reference: number, position };
         skip_to(context, id, next_call);
         announce_truncation(context, id, next_call.reference);
         if std::mem::take(&mut context.tables.references[id].must_accept) {
@@ -110,9 +112,13 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
 
 /// Returns whether `call` can be sent now.
 fn request_credit(context: &mut Context, id: ReferenceId, call: CallId) -> bool {
-    let is_withheld = context.tables.references[id].token.is_some() && restoration::withhold_calls(context, id);
+    let is_suspended =
+        restart::find_withheld_position(context, id).is_some_and(|end| end <= context.tables.calls[call].position);
+    let has_token = context.tables.references[id].token.is_some();
+    let is_withheld = has_token && !is_suspended && restoration::withhold_calls(context, id);
     let (call, reference) = (&context.tables.calls[call], &mut context.tables.references[id]);
     let must_wait = match reference.state {
+        _ if is_suspended => true,
         State::Confirmed { .. } => is_withheld,
         // Gifts and streams cannot be taken back from a callee that turns out not to be the host.
         State::Promised | State::Unconfirmed { .. } if reference.is_recallable() => {

@@ -37,6 +37,7 @@ impl LinkRecorder {
             expected_delay: Duration::from_secs(3),
             giver: None,
             is_expired: false,
+            restart_delay: None,
         };
         if self.0.is_some() { Some(fixed) } else { authorization }
     }

@@ -1,0 +1,133 @@
+//! The host's side of a planned restart in one session: the announcement, the peer's answer, and its part of the record.
+
+use super::redemption::compute_max_expiry;
+use super::restoration::name_revoker;
+use super::{Context, Exports};
+use crate::rpc::certificate::Claims;
+use crate::rpc::frame::ImportFrame;
+use crate::rpc::ids::{ReferenceNumber, RevokerId};
+use crate::rpc::node::InheritedGift;
+use crate::rpc::partition::{Suspension, Tables};
+use crate::rpc::persistence::{ExportEntry, IssuerEntry};
+use crate::rpc::session::export::{Export, Source};
+use crate::rpc::session::{Peer, RestoreRequest};
+use crate::{Event, Features, Phase, ReferenceError, Time};
+
+/// The peer's latest `Suspended` frame.
+#[derive(Clone, Copy)]
+pub(in crate::rpc) struct SuspensionAnswer {
+    pub attempt: u64,
+    /// Otherwise the session has issued no certificate and issues none, so the record omits it.
+    pub may_give: bool,
+}
+
+impl Peer {
+    /// Returns the peer's answer to the `Restarting` frame of the suspension that is under way.
+    pub fn find_answer(&self, tables: &Tables) -> Option<SuspensionAnswer> {
+        let attempt = tables.restart.get_suspension()?.attempt;
+        self.extras.suspension_answer.filter(|answer| answer.attempt == attempt)
+    }
+}
+
+impl Context<'_> {
+    /// Whether the peer takes this node's restart for a drain, because it would skip `Restarting`.
+    #[inline]
+    pub fn is_draining_for_restart(&self) -> bool {
+        self.tables.restart.is_started() && !self.is_loopback() && !self.obeys_restart()
+    }
+
+    pub fn obeys_restart(&self) -> bool {
+        !self.is_loopback() && self.link.get_features().contains(Features::PLANNED_RESTARTS)
+    }
+}
+
+impl Exports {
+    /// Asks the peer to stop transmitting calls, if this node is suspending its holders.
+    #[inline]
+    pub fn announce_restart(&mut self, context: &mut Context) {
+        let Some(Suspension { attempt, has_record, .. }) = context.tables.restart.get_suspension() else { return };
+        if context.obeys_restart() {
+            context.send(&ImportFrame::Restarting { attempt, has_record });
+        }
+        context.peer.require_delivery(&context.link);
+    }
+
+    /// Forgets the report of certificates that a cancelled restart has asked for.
+    pub fn cancel_restart(&mut self, context: &mut Context) {
+        if context.obeys_restart() {
+            self.awaited_certificates.take_if(|_| context.tables.phase == Phase::Running);
+            context.send(&ImportFrame::RestartCancelled);
+        }
+    }
+
+    /// Whether the peer has reported a certificate that is neither redeemed nor expired.
+    pub fn has_reported_certificates(&self) -> bool {
+        self.awaited_certificates.as_deref().is_some_and(|awaited| !awaited.is_empty())
+    }
+
+    /// Counts the references that would break at a restart only because they have no token yet.
+    pub fn count_unopened(&self) -> usize {
+        self.entries.values().filter(|export| export.accepts_calls() && !export.is_open()).count()
+    }
+
+    /// Returns what a successor needs to accept the peer's certificates, if it can have issued any.
+    pub fn create_issuer_entry(&self, context: &Context) -> Option<IssuerEntry> {
+        let Context { tables, peer, link, .. } = context;
+        if context.is_loopback() || peer.find_answer(tables).is_some_and(|answer| !answer.may_give) {
+            return None;
+        }
+        let (certificate_key, issuer) = tables.node.find_certificate_key(link.id())?;
+        let (redeemed_serials, revoked_revokers) = self.ledger.clone_number_sets();
+        let mut exports =
+            Vec::from_iter(self.iter().filter_map(|(number, export)| create_export_entry(number, export)));
+        exports.sort_unstable_by_key(|export| export.number);
+        Some(IssuerEntry {
+            incarnation: tables.node.get_incarnation(),
+            session: link.id(),
+            giver: peer.node_id,
+            certificate_key,
+            max_expiry: compute_max_expiry(context),
+            period: tables.node.stored_state.get()?.start_period(tables.now),
+            revoker_template: name_revoker(context, RevokerId(0)).filter(|_| revoked_revokers.is_some()),
+            redeemed_serials,
+            revoked_revokers: revoked_revokers.unwrap_or_default(),
+            quota: issuer.quota.get_giver_path(peer.node_id),
+            exports,
+        })
+    }
+
+    /// Creates the export of a certificate of an earlier incarnation. Its fence is reached, so it has no parent, and its
+    /// wormhole is ignored. It opens once its object is loaded.
+    #[cold]
+    pub(super) fn start_inherited_redemption(
+        &mut self,
+        context: &mut Context,
+        number: ReferenceNumber,
+        claims: &Claims,
+        InheritedGift { giver_quota, target }: InheritedGift,
+        start_deadline: Time,
+    ) -> Result<(), ReferenceError> {
+        let (object_key, rights) = target?;
+        let request = RestoreRequest::new(context, number, object_key, rights, &giver_quota)?;
+        self.insert(context, number, Source::Certificate, Some(&giver_quota))?.set_inherited(start_deadline);
+        if !context.link.is_confirmed() {
+            context.peer.first_message_bound = context.peer.first_message_bound.max(Some(claims.issued_at));
+        }
+        context.tables.outbox.emit(Event::RestoreRequested(request));
+        Ok(())
+    }
+}
+
+/// A released export has one too, since it lives only while its certificates can be redeemed.
+fn create_export_entry(number: ReferenceNumber, export: &Export) -> Option<ExportEntry> {
+    let object = export.object.as_ref().filter(|_| export.is_open())?;
+    Some(ExportEntry {
+        number,
+        object_number: object.get_number(),
+        object_key: object.get_object_key()?.clone(),
+        grant: export.rights.get_grant(),
+        gift_expiry: Some(export.rights.expiry).filter(|&expiry| expiry < Time::MAX),
+        revokers: export.rights.list_open_revokers()?,
+        fences: export.drops.create_fence_bound(export.queue.first_unfinished()),
+    })
+}

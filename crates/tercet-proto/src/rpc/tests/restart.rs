@@ -1,0 +1,411 @@
+//! The steps of a planned restart, and each rule for the certificates that a successor inherits.
+
+use super::restoration::Cluster;
+use super::*;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+impl Cluster {
+    fn suspend_holders(&mut self, has_record: bool) {
+        self.endpoints[HOST].suspend_holders(has_record);
+        self.run_for(MILLISECOND);
+    }
+
+    /// Sends the host's last packets. The answers to them wait for [`Self::start_successor`].
+    fn stop_host(&mut self) -> Vec<u8> {
+        let system_time = self.now - Time::ZERO;
+        let record = Endpoint::stop_for_restart(&mut [&mut self.endpoints[HOST]], system_time);
+        self.poll_endpoint(HOST);
+        assert!(self.endpoints[HOST].is_closed());
+        record.to_bytes().to_vec()
+    }
+
+    fn start_successor(&mut self, record: &[u8]) -> Result<(), HandoverError> {
+        self.restart_host(&Config::default());
+        self.endpoints[HOST].inherit(HandoverRecord::from_bytes(record)?)
+    }
+
+    fn hand_over(&mut self) {
+        self.suspend_holders(true);
+        let record = self.stop_host();
+        self.start_successor(&record).unwrap();
+    }
+
+    fn issue_gift(&mut self, gift: &Gift) -> Poll<Certificate> {
+        let recipient = self.endpoints[CALLEE].0.tables.node.id;
+        self.endpoints[CALLER].issue_certificate(gift, recipient).map(Result::unwrap)
+    }
+
+    fn sign_gift(&mut self, gift: &Gift) -> Certificate {
+        let Poll::Ready(certificate) = self.issue_gift(gift) else { panic!("the gift is withheld") };
+        certificate
+    }
+
+    fn redeem_certificate(&mut self, certificate: &Certificate) -> Result<ReferenceId, ReferenceError> {
+        let id = self.endpoints[CALLEE].redeem(certificate.clone());
+        self.finish_loads();
+        let Poll::Ready(result) = self.endpoints[CALLEE].reference(id).poll_ready() else {
+            self.run_for(Config::default().handoff_timeout);
+            let Poll::Ready(result) = self.endpoints[CALLEE].reference(id).poll_ready() else { unreachable!() };
+            return result.map(|()| id);
+        };
+        result.map(|()| id)
+    }
+
+    fn list_payloads(&mut self) -> Vec<u8> {
+        self.answer_requests(HOST).iter().map(|request| request.message.payload[0]).collect()
+    }
+
+    fn get_counters(&self, index: usize) -> Counters {
+        self.endpoints[index].statistics().counters
+    }
+}
+
+fn create_cluster() -> (Cluster, ReferenceId) {
+    Cluster::new(&Config::default())
+}
+
+#[test]
+fn continue_withheld_calls_in_order_without_a_timer_or_public_key_work() {
+    let (mut cluster, reference) = create_cluster();
+    cluster.start_call(reference, create_call(vec![0]));
+    cluster.suspend_holders(true);
+    (1..=2).for_each(|index| _ = cluster.start_call(reference, create_call(vec![index])));
+    assert_eq!(cluster.endpoints[HOST].get_restart_progress(), RestartProgress { call_count: 1, ..Default::default() });
+    let request = cluster.requests[HOST].pop_front().unwrap();
+    cluster.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+    assert!(!cluster.endpoints[HOST].is_suspended());
+    cluster.run_for(Duration::ZERO);
+    assert!(cluster.endpoints[HOST].is_suspended() && cluster.requests[HOST].is_empty());
+
+    let record = cluster.stop_host();
+    cluster.start_successor(&record).unwrap();
+    cluster.run_for(Duration::ZERO);
+    assert!(Cluster::has_restore_request(&mut cluster));
+    cluster.finish_loads();
+    assert_eq!(cluster.list_payloads(), [1, 2]);
+    let (holder, host) = (cluster.get_counters(CALLER), cluster.get_counters(HOST));
+    assert_eq!((holder.calls_completed, host.handshakes_completed, host.handshakes_resumed), (3, 1, 1));
+}
+
+#[test]
+fn wait_for_the_answer_and_for_the_acknowledgement_of_a_reply() {
+    let (mut cluster, reference) = create_cluster();
+    cluster.start_call(reference, OutgoingCall::default());
+    let request = cluster.take_request(HOST).unwrap();
+    cluster.unreachable = Some(CALLER);
+    cluster.suspend_holders(true);
+    assert_eq!(cluster.endpoints[HOST].get_restart_progress().unanswered_session_count, 1);
+    cluster.unreachable = None;
+    cluster.run_until(|network| network.endpoints[HOST].get_restart_progress().unanswered_session_count == 0);
+    cluster.unreachable = Some(CALLER);
+    cluster.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+    cluster.run_for(MILLISECOND);
+    let expected = RestartProgress { unacknowledged_session_count: 1, ..Default::default() };
+    assert_eq!(cluster.endpoints[HOST].get_restart_progress(), expected);
+}
+
+#[test]
+fn wait_until_a_recipient_has_its_token() {
+    let (mut cluster, reference) = create_cluster();
+    cluster.start_call(reference, OutgoingCall::default());
+    cluster.give_reference(&reference.into());
+    cluster.suspend_holders(true);
+    assert_eq!(cluster.endpoints[HOST].get_restart_progress().unopened_reference_count, 1);
+    cluster.unreachable = Some(CALLEE);
+    cluster.answer_requests(HOST);
+    let expected = RestartProgress { unacknowledged_session_count: 1, ..Default::default() };
+    assert_eq!(cluster.endpoints[HOST].get_restart_progress(), expected);
+}
+
+#[test]
+fn send_the_calls_before_a_gift_and_withhold_a_gift_behind_a_withheld_call() {
+    let (mut cluster, reference) = Cluster::new(&Config { max_buffered_bytes_per_peer: 1 << 20, ..Config::default() });
+    // These exceed the reference's credit.
+    (0..100).for_each(|index| _ = cluster.start_call(reference, create_call(vec![index; 4000])));
+    let certificate = cluster.sign_gift(&reference.into());
+    cluster.suspend_holders(true);
+    assert_eq!(cluster.endpoints[HOST].get_restart_progress().unanswered_session_count, 1);
+    assert!(cluster.issue_gift(&reference.into()).is_ready());
+    cluster.start_call(reference, create_call(vec![100]));
+    assert!(cluster.issue_gift(&reference.into()).is_pending());
+    assert!(cluster.endpoints[CALLER].reference(reference).poll_host_clock().is_pending());
+    assert_eq!(cluster.list_payloads(), Vec::from_iter(0..100));
+    assert!(cluster.endpoints[HOST].is_suspended());
+    cluster.hand_over();
+    assert!(cluster.redeem_certificate(&certificate).is_ok());
+    assert!(cluster.issue_gift(&reference.into()).is_ready());
+    assert_eq!(cluster.list_payloads(), [100]);
+}
+
+#[test]
+fn defer_a_first_message_to_the_successor() {
+    let (mut cluster, reference) = create_cluster();
+    let certificate = cluster.sign_gift(&reference.into());
+    cluster.suspend_holders(true);
+    let gift = cluster.endpoints[CALLEE].redeem(certificate);
+    cluster.endpoints[CALLEE].reference(gift).start_call(create_call(vec![7])).unwrap();
+    cluster.run_for(10 * MILLISECOND);
+    assert!(cluster.get_counters(HOST).handshakes_deferred > 0 && cluster.endpoints[HOST].is_suspended());
+    assert!(cluster.requests[HOST].is_empty());
+    cluster.hand_over();
+    cluster.finish_loads();
+    assert_eq!((cluster.list_payloads(), cluster.get_counters(CALLEE).calls_completed), (vec![7], 1));
+}
+
+#[test]
+fn present_withheld_certificates_in_the_restored_session() {
+    let (mut cluster, reference) = create_cluster();
+    cluster.give_reference(&reference.into());
+    let certificates = [(); 20].map(|()| cluster.sign_gift(&reference.into()));
+    cluster.suspend_holders(true);
+    let gifts = certificates.map(|certificate| cluster.endpoints[CALLEE].redeem(certificate));
+    cluster.run_for(MILLISECOND);
+    assert_eq!(cluster.get_counters(HOST).certificates_accepted, 1);
+    cluster.hand_over();
+    assert_eq!(cluster.finish_loads(), 22);
+    assert!(gifts.iter().all(|&gift| cluster.get_state(CALLEE, gift) == ReferenceState::Healthy));
+    let counters = cluster.get_counters(HOST);
+    assert_eq!((counters.handshakes_completed, counters.handshakes_resumed), (2, 2));
+}
+
+#[test]
+fn accept_an_inherited_certificate_once_across_two_restarts() {
+    let (mut cluster, reference) = create_cluster();
+    let certificates = [(); 3].map(|()| cluster.sign_gift(&reference.into()));
+    for (index, certificate) in certificates.iter().enumerate() {
+        assert!(cluster.redeem_certificate(certificate).is_ok(), "certificate {index}");
+        cluster.hand_over();
+        for certificate in &certificates[..=index] {
+            assert_eq!(cluster.redeem_certificate(certificate), Err(ReferenceError::AlreadyRedeemed));
+        }
+    }
+    cluster.run_for(4 * Config::default().certificate_ttl);
+    assert_eq!(cluster.endpoints[HOST].statistics().certificate_record_count, 0);
+}
+
+#[test]
+fn accept_the_certificate_of_a_released_reference() {
+    let (mut cluster, reference) = create_cluster();
+    let certificate = cluster.sign_gift(&reference.into());
+    cluster.endpoints[CALLER].reference(reference).release();
+    cluster.run_for(SECOND);
+    cluster.hand_over();
+    assert!(cluster.redeem_certificate(&certificate).is_ok());
+}
+
+#[test]
+fn refuse_a_forged_or_expired_inherited_certificate() {
+    let (mut cluster, reference) = create_cluster();
+    cluster.give_reference(&reference.into());
+    let [mut forged, expired] = [(); 2].map(|()| cluster.sign_gift(&reference.into()));
+    forged.claims.serial.0 += 10;
+    cluster.hand_over();
+    cluster.finish_loads();
+    assert_eq!(cluster.redeem_certificate(&forged), Err(ReferenceError::InvalidCertificate));
+    cluster.run_for(expired.ttl());
+    assert_eq!(cluster.redeem_certificate(&expired), Err(ReferenceError::CertificateExpired));
+}
+
+#[test]
+fn refuse_an_inherited_certificate_behind_an_unfinished_or_dropped_call() {
+    for is_dropped in [false, true] {
+        let (mut cluster, reference) = create_cluster();
+        cluster.start_call(reference, OutgoingCall::default());
+        cluster.start_call(reference, OutgoingCall { timeout: Some(SECOND), ..OutgoingCall::default() });
+        let certificate = cluster.sign_gift(&reference.into());
+        let mut request = cluster.take_request(HOST);
+        if is_dropped {
+            cluster.run_for(2 * SECOND);
+        }
+        cluster.endpoints[HOST].request(request.take().unwrap().id).finish(Ok(OutgoingMessage::default()));
+        assert_eq!(cluster.take_request(HOST).is_none(), is_dropped);
+        cluster.hand_over();
+        let expected = if is_dropped { ReferenceError::CallDropped } else { ReferenceError::FenceNotReached };
+        assert_eq!(cluster.redeem_certificate(&certificate), Err(expected));
+    }
+}
+
+#[test]
+fn keep_the_grants_of_an_inherited_certificate_and_of_its_giver() {
+    let (mut cluster, reference) = create_cluster();
+    let grant = Grant::new().methods(["read", "write"]).lifetime(10 * SECOND);
+    let gift = cluster.give_reference(&Gift { grant, ..reference.into() });
+    let caller = cluster.endpoints[CALLER].0.tables.node.id;
+    let onward = Gift { grant: Grant::new().methods(["read", "delete"]), ..gift.into() };
+    let Poll::Ready(Ok(certificate)) = cluster.endpoints[CALLEE].issue_certificate(&onward, caller) else { panic!() };
+    cluster.hand_over();
+    let returned = cluster.endpoints[CALLER].redeem(certificate);
+    cluster.finish_loads();
+    for method in ["write", "delete", "read"] {
+        cluster.start_call(returned, OutgoingCall { method: method.into(), ..OutgoingCall::default() });
+        assert_eq!(cluster.answer_requests(HOST).len(), usize::from(method == "read"), "{method}");
+    }
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_state(CALLER, returned), ReferenceState::Broken(ReferenceError::GiftExpired));
+}
+
+#[test]
+fn refuse_an_inherited_onward_gift_that_the_grant_forbids() {
+    let (mut cluster, reference) = create_cluster();
+    let gift = cluster.give_reference(&Gift { grant: Grant::new().no_onward_gifts(), ..reference.into() });
+    let caller = cluster.endpoints[CALLER].0.tables.node.id;
+    let Poll::Ready(Ok(certificate)) = cluster.endpoints[CALLEE].issue_certificate(&gift.into(), caller) else {
+        panic!()
+    };
+    cluster.hand_over();
+    let returned = cluster.endpoints[CALLER].redeem(certificate);
+    cluster.finish_loads();
+    assert_eq!(
+        cluster.endpoints[CALLER].reference(returned).poll_ready(),
+        Poll::Ready(Err(ReferenceError::OnwardGiftForbidden))
+    );
+}
+
+#[test]
+fn end_an_inherited_gift_with_a_revocation_at_any_process() {
+    for revocation_step in 0..3 {
+        let (mut cluster, reference) = create_cluster();
+        let revoker = cluster.endpoints[CALLER].create_revoker();
+        let certificate = cluster.sign_gift(&Gift { revokers: vec![revoker], ..reference.into() });
+        let revoke_at = |cluster: &mut Cluster, step| {
+            if step == revocation_step {
+                cluster.endpoints[CALLER].revoke(revoker);
+                cluster.run_for(SECOND / 10);
+                cluster.write_state(true);
+                assert!(cluster.is_revocation_confirmed());
+            }
+        };
+        revoke_at(&mut cluster, 0);
+        cluster.hand_over();
+        cluster.finish_loads();
+        revoke_at(&mut cluster, 1);
+        cluster.hand_over();
+        let result = cluster.redeem_certificate(&certificate);
+        revoke_at(&mut cluster, 2);
+        match result {
+            Ok(gift) if revocation_step == 2 => {
+                assert_eq!(cluster.get_state(CALLEE, gift), ReferenceState::Broken(ReferenceError::Revoked))
+            }
+            result => assert_eq!((result, revocation_step < 2), (Err(ReferenceError::Revoked), true)),
+        }
+    }
+}
+
+#[test]
+fn void_the_inherited_certificates_of_an_evicted_giver() {
+    for is_evicted_first in [true, false] {
+        let (mut cluster, reference) = create_cluster();
+        let (certificate, giver) = (cluster.sign_gift(&reference.into()), cluster.endpoints[CALLER].0.tables.node.id);
+        let evict_giver = |cluster: &mut Cluster| {
+            cluster.state.record_eviction(cluster.now, giver);
+            cluster.endpoints[HOST].evict(giver);
+        };
+        is_evicted_first.then(|| evict_giver(&mut cluster));
+        cluster.hand_over();
+        (!is_evicted_first).then(|| evict_giver(&mut cluster));
+        assert_eq!(cluster.redeem_certificate(&certificate), Err(ReferenceError::HostRestarted));
+    }
+}
+
+#[test]
+fn drain_an_earlier_holder_and_inherit_only_its_irrevocable_certificates() {
+    let earlier = Config { masked_features: Features::RESTORATION | Features::PLANNED_RESTARTS, ..Config::default() };
+    let (mut cluster, reference) = Cluster::with_configs([earlier, Config::default(), Config::default()]);
+    cluster.endpoints[HOST].prepare_restart();
+    cluster.start_call(reference, OutgoingCall::default());
+    assert_eq!(cluster.answer_requests(HOST).len(), 1);
+    assert_eq!(cluster.get_state(CALLER, reference), ReferenceState::Draining);
+    let revokers = vec![cluster.endpoints[CALLER].create_revoker()];
+    let [revocable, irrevocable] =
+        [Gift { revokers, ..reference.into() }, reference.into()].map(|gift| cluster.sign_gift(&gift));
+    cluster.suspend_holders(true);
+    let call = cluster.start_call(reference, OutgoingCall::default());
+    cluster.run_for(SECOND / 10);
+    assert_eq!(cluster.find_outcome(call), Some(Err(CallError::NotExecuted(RejectReason::ShuttingDown))));
+    assert!(cluster.endpoints[HOST].is_suspended());
+    cluster.hand_over();
+    assert_eq!(cluster.redeem_certificate(&revocable), Err(ReferenceError::HostRestarted));
+    assert!(cluster.redeem_certificate(&irrevocable).is_ok());
+}
+
+#[test]
+fn await_certificates_and_withhold_later_gifts_without_a_record() {
+    let (mut cluster, reference) = create_cluster();
+    let certificate = cluster.sign_gift(&reference.into());
+    cluster.suspend_holders(false);
+    assert_eq!(
+        cluster.endpoints[HOST].get_restart_progress(),
+        RestartProgress { giver_count: 1, ..Default::default() }
+    );
+    assert!(cluster.issue_gift(&reference.into()).is_pending());
+    let gift = cluster.redeem_certificate(&certificate).unwrap();
+    assert!(cluster.endpoints[HOST].is_suspended());
+    cluster.stop_host();
+    cluster.restart_host(&Config::default());
+    assert_eq!(cluster.finish_loads(), 2);
+    assert_eq!(cluster.get_state(CALLEE, gift), ReferenceState::Healthy);
+    assert!(cluster.issue_gift(&reference.into()).is_ready());
+}
+
+#[test]
+fn omit_a_holder_that_has_given_nothing_and_withhold_its_gifts() {
+    let (mut cluster, reference) = create_cluster();
+    cluster.suspend_holders(true);
+    assert!(cluster.issue_gift(&reference.into()).is_pending());
+    let record = HandoverRecord::from_bytes(&cluster.stop_host()).unwrap();
+    assert_eq!((record.count_issuers(), record.count_tickets()), (0, 1));
+}
+
+#[test]
+fn resume_after_a_cancellation_and_ignore_its_answer_in_the_next_suspension() {
+    let (mut cluster, reference) = create_cluster();
+    cluster.suspend_holders(true);
+    cluster.start_call(reference, create_call(vec![1]));
+    assert!(cluster.issue_gift(&reference.into()).is_pending() && cluster.list_payloads().is_empty());
+    cluster.endpoints[HOST].cancel_restart();
+    assert_eq!(cluster.list_payloads(), [1]);
+    assert!(cluster.endpoints[CALLER].reference(reference).poll_host_clock().is_ready());
+    cluster.unreachable = Some(CALLER);
+    cluster.suspend_holders(true);
+    assert_eq!(cluster.endpoints[HOST].get_restart_progress().unanswered_session_count, 1);
+}
+
+#[test]
+fn start_no_call_and_prove_nothing_after_the_record() {
+    let (mut cluster, reference) = create_cluster();
+    let calls = [(); 2].map(|()| cluster.start_call(reference, OutgoingCall::default()));
+    let request = cluster.take_request(HOST).unwrap();
+    cluster.stop_host();
+    cluster.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+    assert!(cluster.take_request(HOST).is_none());
+    let expected = Some(Err(CallError::OutcomeUnknown(UnknownReason::SessionEnded(SessionError::Restarted))));
+    assert_eq!(calls.map(|call| cluster.find_outcome(call)), [expected.clone(), expected]);
+}
+
+#[test]
+fn take_a_record_only_from_the_previous_process_and_with_its_clock() {
+    let (mut cluster, _) = create_cluster();
+    let bytes = cluster.stop_host();
+    let mut record = HandoverRecord::from_bytes(&bytes).unwrap();
+    assert_eq!(record.continue_clock(cluster.now - Time::ZERO + SECOND), cluster.now + SECOND);
+    assert_eq!(cluster.start_successor(&bytes), Ok(()));
+    record.clock = cluster.now + SECOND;
+    assert_eq!(cluster.endpoints[HOST].inherit(record), Err(HandoverError::ClockBehind));
+    let record = HandoverRecord { features: u64::MAX, ..HandoverRecord::from_bytes(&bytes).unwrap() };
+    assert_eq!(cluster.endpoints[HOST].inherit(record), Err(HandoverError::LaterRelease));
+    assert_eq!(cluster.start_successor(&bytes), Err(HandoverError::NotFromPredecessor));
+}
+
+#[test]
+fn refuse_a_truncated_record_and_a_later_version() {
+    let (mut cluster, reference) = create_cluster();
+    cluster.give_reference(&reference.into());
+    let mut bytes = cluster.stop_host();
+    assert!((0..bytes.len()).all(|length| HandoverRecord::from_bytes(&bytes[..length]).is_err()));
+    bytes.push(0);
+    assert!(HandoverRecord::from_bytes(&bytes).is_ok());
+    bytes["tercet-handover".len()] += 1;
+    assert_eq!(HandoverRecord::from_bytes(&bytes).err(), Some(HandoverError::LaterRelease));
+}
