@@ -5,9 +5,9 @@ set -euo pipefail
 repository=$(cd "$(dirname "$0")/.." && pwd)
 export TERCET_GIT="file://$repository" CARGO_TARGET_DIR="$repository/target/tutorial"
 
-# Prints the contents of the tutorial's code blocks in language $1.
+# Prints the contents of the code blocks in language $1, of the page $2 or else the tutorial.
 extract_blocks() {
-    awk -v fence="\`\`\`$1" '/^```/ { selected = ($0 == fence); next } selected' "$repository/docs/tutorial.md"
+    awk -v fence="\`\`\`$1" '/^```/ { selected = ($0 == fence); next } selected' "$repository/docs/${2:-tutorial.md}"
 }
 
 # Waits up to 20 s until file $1 contains the line $2.
@@ -70,3 +70,24 @@ test ! -e 7.artifact
 start_persistent_shard second.log
 wait_for_line worker.log "$(extract_blocks text)"
 cat worker.log 7.artifact
+
+rm 7.artifact
+: > worker.log
+predecessor=$(cat shard.pid)
+"$CARGO_TARGET_DIR/debug/scheduler"
+start_persistent_shard third.log
+wait_for_line second.log "handed over: true"
+wait "$predecessor"
+wait_for_line worker.log "$(extract_blocks text)"
+cat worker.log 7.artifact
+
+# The unit of operations.md must load without a warning.
+if command -v systemd-analyze > /dev/null; then
+    extract_blocks ini operations.md | sed "s|^ExecStart=.*|ExecStart=$CARGO_TARGET_DIR/debug/persistent_shard|" > shard.service
+    if ! systemd-analyze verify "$PWD/shard.service" 2> unit.log || grep --quiet shard.service unit.log; then
+        cat unit.log >&2
+        exit 1
+    fi
+else
+    echo "systemd-analyze is missing, so the unit of operations.md is not checked" >&2
+fi

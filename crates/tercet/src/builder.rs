@@ -1,17 +1,20 @@
 //! Starts a node.
 
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
+use futures_util::future::OptionFuture;
 use tercet_proto::{Endpoint, Introduction, MAX_NAME_BYTES, PeerFilter, Time};
 use tokio::net::ToSocketAddrs;
 
-use crate::driver::platform::{Platform, Sockets, list_interface_ips};
+use crate::driver::platform::{Platform, Sockets, adopt_sockets, list_interface_ips};
 use crate::driver::{Executor, Supervisor};
 use crate::own_thread::OwnThread;
+use crate::persistence::handover::{Handover, Successor};
 use crate::persistence::{ObjectLoader, Persistence};
 use crate::shared::{Settings, Shared};
 use crate::telemetry::{Telemetry, spawn_metrics_task};
@@ -19,6 +22,9 @@ use crate::{Address, Config, ConfigError, Interceptor, Node, NodeId, NodeKey, Ob
 
 /// Partitions divide the connections equally, and a small share would be used unevenly.
 const MIN_CONNECTIONS_PER_PARTITION: usize = 32;
+/// systemd closes the sockets that it has stored only a moment after it is told to.
+const STORED_PORT_TIMEOUT: Duration = Duration::from_secs(1);
+const BIND_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// The options of a [`Node`].
 ///
@@ -174,9 +180,10 @@ impl NodeBuilder {
     /// Lets the node host [persistent objects](Node::host_persistent). It needs a stored [`key`](Self::key), and the same
     /// address after a restart.
     ///
-    /// The directory is created if it is missing, and keeps only revocations and evictions. One node at a time can use it:
-    /// [`start`](Self::start) waits up to twice [`Config::shutdown_timeout`] until the previous node's persistent objects are
-    /// dropped, or its process has ended. With an empty or copied directory, earlier references cannot be restored.
+    /// The directory is created if it is missing, and keeps only revocations and evictions. With an empty or copied one, earlier
+    /// references cannot be restored. One node at a time can use it: [`start`](Self::start) asks a running owner to
+    /// [hand the node over](Node::shutdown_for_successor). It waits up to twice [`Config::shutdown_timeout`] until that owner
+    /// accepts, or its persistent objects are dropped, or its process has ended.
     pub fn state_directory(self, path: impl Into<PathBuf>) -> Self {
         Self { state_directory: Some(path.into()), ..self }
     }
@@ -210,12 +217,14 @@ impl NodeBuilder {
     /// Panics outside a tokio runtime that has I/O and time enabled.
     pub async fn start(self) -> Result<Node, StartError> {
         self.validate()?;
-        let runtime = Executor::new(self.platform.clone());
-        // A predecessor closes its sockets before it releases the directory.
-        let persistence = self.open_state_directory(&runtime).await?;
+        let mut runtime = Executor::new(self.platform.clone());
+        // A predecessor closes its sockets or hands them over before it releases the directory.
+        let (persistence, mut handover) = self.open_state_directory(&mut runtime).await?;
+        let start_time = if handover.is_some() { runtime.now() } else { Time::ZERO };
         // The application needs descriptors too.
         let max_connections = self.config.max_connections.min(runtime.platform.descriptor_limit() / 4 * 3);
-        let sockets = self.bind_sockets(&runtime, max_connections)?;
+        let descriptors = handover.as_mut().map(|handover| std::mem::take(&mut handover.descriptors));
+        let sockets = self.open_sockets(&runtime, max_connections, persistence.as_deref(), descriptors).await?;
         let local_address = sockets.local_address;
         let Self { key, advertised_addresses, config, name, interceptors, metrics_interval, peer_filter, .. } = self;
         let addresses = match local_address {
@@ -232,11 +241,12 @@ impl NodeBuilder {
         };
         let entropy = runtime.platform.create_entropy();
         let mut endpoints =
-            Endpoint::new_partitioned(key, addresses.clone(), partition_config, entropy, Time::ZERO, partition_count)?;
+            Endpoint::new_partitioned(key, addresses.clone(), partition_config, entropy, start_time, partition_count)?;
         if let Some(filter) = peer_filter {
             endpoints.iter_mut().for_each(|endpoint| endpoint.set_peer_filter(filter.clone()));
         }
         persistence.iter().for_each(|persistence| endpoints[0].set_stored_state(persistence.state.clone()));
+        handover.iter_mut().for_each(|handover| handover.apply_record(&mut endpoints[0]));
         name.iter().for_each(|name| endpoints[0].set_name(name.clone()));
         let telemetry = Telemetry::new(name.unwrap_or_else(|| id.to_string()), interceptors, metrics_interval);
         let settings = Settings {
@@ -251,6 +261,7 @@ impl NodeBuilder {
         let node = Node::new(Shared::create_partitions(endpoints, settings, runtime));
         Supervisor::spawn_tasks(&node, sockets);
         spawn_metrics_task(&node);
+        OptionFuture::from(handover.map(Handover::report_start)).await;
         Ok(node)
     }
 
@@ -285,18 +296,51 @@ impl NodeBuilder {
         self.config.validate()
     }
 
-    async fn open_state_directory(&self, runtime: &Executor) -> Result<Option<Arc<Persistence>>, StartError> {
-        let Some((path, key)) = self.state_directory.as_ref().zip(self.key.as_ref()) else { return Ok(None) };
-        match Persistence::open(runtime, path, key, &self.config, self.object_loader.clone()).await {
-            Ok(persistence) => Ok(Some(Arc::new(persistence))),
+    async fn open_state_directory(
+        &self,
+        runtime: &mut Executor,
+    ) -> Result<(Option<Arc<Persistence>>, Option<Handover>), StartError> {
+        let Some((path, key)) = self.state_directory.as_ref().zip(self.key.as_ref()) else { return Ok((None, None)) };
+        let Self { listen_address, ref config, .. } = *self;
+        // What can fail later must fail while a predecessor still serves.
+        if let Some(address) = listen_address.filter(|_| !runtime.is_simulated) {
+            let addresses = select_addresses(self.advertised_addresses.clone(), address)?;
+            let entropy = runtime.platform.create_entropy();
+            Endpoint::new_partitioned(key.clone(), addresses, config.clone(), entropy, Time::ZERO, 1)?;
+        }
+        let successor = Successor { runtime, path, key, listen_address, config };
+        match Persistence::open(successor, self.object_loader.clone()).await {
+            Ok((persistence, handover)) => Ok((Some(Arc::new(persistence)), handover)),
             Err(cause) => Err(StartError::StateDirectory { path: path.clone(), cause }),
         }
     }
 
-    fn bind_sockets(&self, runtime: &Executor, max_connections: usize) -> Result<Sockets, StartError> {
+    /// Uses a predecessor's `descriptors`, or else binds sockets.
+    async fn open_sockets(
+        &self,
+        runtime: &Executor,
+        max_connections: usize,
+        persistence: Option<&Persistence>,
+        descriptors: Option<Vec<OwnedFd>>,
+    ) -> Result<Sockets, StartError> {
         let max_partitions = (max_connections / MIN_CONNECTIONS_PER_PARTITION).clamp(1, self.config.max_partitions);
-        let partition_count = runtime.thread_count.min(max_partitions);
-        runtime.platform.bind(self.listen_address, partition_count, &self.config).map_err(|cause| {
+        let (partition_count, platform) = (runtime.thread_count.min(max_partitions), &runtime.platform);
+        let may_be_stored = persistence.is_some() && platform.can_store_handover(0);
+        let deadline = runtime.now() + if may_be_stored { STORED_PORT_TIMEOUT } else { Duration::ZERO };
+        let mut result = match descriptors.filter(|descriptors| !descriptors.is_empty()) {
+            Some(descriptors) => adopt_sockets(descriptors, partition_count, &self.config),
+            None => loop {
+                match platform.bind(self.listen_address, partition_count, &self.config) {
+                    Err(error) if error.kind() == io::ErrorKind::AddrInUse && runtime.now() < deadline => {}
+                    result => break result,
+                }
+                tokio::time::sleep(BIND_RETRY_DELAY).await;
+            },
+        };
+        if let Some(persistence) = persistence {
+            result = result.and_then(|sockets| persistence.register_sockets(sockets));
+        }
+        result.map_err(|cause| {
             let address = self.listen_address.map_or("an ephemeral UDP port".into(), |address| address.to_string());
             StartError::Bind { address, cause }
         })

@@ -94,6 +94,7 @@ pub use metadata::Metadata;
 pub use metrics;
 pub use nested_error::NestedCallError;
 pub use node::{Node, ShutdownReport};
+pub use persistence::RestartReport;
 pub use progress::ProgressReporter;
 pub use reconnecting::Reconnecting;
 pub use reference::Reference;

@@ -33,6 +33,11 @@ impl Executor {
         Self { thread_count, yielded_tasks, origin: platform.now(), handle, platform, is_simulated }
     }
 
+    /// Makes the clock read `time` at the platform's `instant`. Call it before the first clone.
+    pub(crate) fn set_clock(&mut self, instant: Instant, time: Time) {
+        self.origin = instant - (time - Time::ZERO);
+    }
+
     /// Whether another thread can take over the work of a blocked one.
     pub(super) fn has_watchdog(&self) -> bool {
         self.yielded_tasks.has_watchdog

@@ -290,7 +290,8 @@ impl Driver {
         let spare_key_deadline = self.maintenance.compute_due_keys(&mut state.endpoint, now, is_busy);
         self.deadline = state.endpoint.poll_timeout().into_iter().chain(spare_key_deadline).min();
         let has_woken_partition = self.shared.mailbox.send_messages(&mut state.endpoint);
-        let is_draining = matches!(state.endpoint.phase(), Phase::Draining | Phase::ShuttingDown);
+        let is_draining =
+            matches!(state.endpoint.phase(), Phase::Draining | Phase::ShuttingDown) || state.endpoint.is_restarting();
         let is_closed = state.is_stopped || state.endpoint.is_closed();
         if let Some(time) = state.notified_at.take() {
             self.starvation.record_notification(time);

@@ -1,6 +1,7 @@
 //! Starts the tasks of a node, replaces blocked drivers, and shuts the node down.
 
 use std::pin::pin;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -21,6 +22,7 @@ use super::request::{BLOCKING_THRESHOLD, log_blocking};
 use super::watchdog::Heartbeat;
 use crate::node::WeakNode;
 use crate::own_thread::OwnThread;
+use crate::persistence::Restart;
 use crate::shared::{Shared, State};
 use crate::{Node, Statistics};
 
@@ -55,6 +57,7 @@ impl ShutdownReport {
 /// The partitions of a node.
 pub(crate) struct Supervisor {
     pub partitions: Vec<Arc<Shared>>,
+    is_stopping: AtomicBool,
     shutdown_deadline: SetOnce<Instant>,
     /// Ends a shutdown's wait before its deadline.
     pub shutdown_interrupted: CancellationToken,
@@ -67,8 +70,8 @@ pub(crate) struct Supervisor {
 
 impl Supervisor {
     pub(crate) fn new(partitions: Vec<Arc<Shared>>) -> Self {
-        let (shutdown_deadline, shutdown_interrupted, progressed, report, own_thread) = Default::default();
-        Self { partitions, shutdown_deadline, shutdown_interrupted, progressed, report, own_thread }
+        let (is_stopping, shutdown_deadline, shutdown_interrupted, progressed, report, own_thread) = Default::default();
+        Self { partitions, is_stopping, shutdown_deadline, shutdown_interrupted, progressed, report, own_thread }
     }
 
     /// Starts the tasks of `node`.
@@ -82,12 +85,13 @@ impl Supervisor {
             let node = node.downgrade().with_partition(index);
             tasks.push(shared.runtime.spawn(run_partition(node, socket.into(), thread_permits.clone())));
         }
-        let log_task = shared.settings.persistence.as_ref().and_then(|persistence| persistence.spawn_log_task(shared));
+        let log_task = shared.settings.persistence.as_ref().and_then(|persistence| persistence.spawn_tasks(shared));
         // The runtime may drop this task while other threads use the node.
         let supervisor = scopeguard::guard(supervisor, |supervisor| supervisor.stop_partitions());
         shared.runtime.spawn(async move {
             // A partition ends early only if its driver panics.
-            select(pin!(supervisor.wait_for_shutdown()), tasks.next()).await;
+            let mut restart = None;
+            select(pin!(supervisor.wait_for_shutdown(&mut restart)), tasks.next()).await;
             supervisor.close_endpoints(false);
             while tasks.next().await.is_some() {}
             if let Some(acceptor) = acceptor {
@@ -95,7 +99,8 @@ impl Supervisor {
                 _ = acceptor.await;
             }
             supervisor.release_state();
-            supervisor.wait_for_destructors(log_task).await;
+            let restart = restart.map(|restart| restart.finish(&supervisor));
+            join(supervisor.wait_for_destructors(log_task), join_all(restart)).await;
         });
     }
 
@@ -109,12 +114,21 @@ impl Supervisor {
 
     /// Has no effect on a shutdown that has already started.
     pub(crate) fn start_shutdown(&self, timeout: Duration) {
-        if self.shutdown_deadline.initialized() {
+        self.start_stop(timeout, || self.update_partitions(|state| state.endpoint.start_shutdown()));
+    }
+
+    /// Calls `prepare` and starts to stop the node, unless it is stopping already.
+    pub(crate) fn start_stop(&self, timeout: Duration, prepare: impl FnOnce()) {
+        if self.is_stopping.swap(true, Relaxed) {
             return;
         }
-        self.update_partitions(|state| state.endpoint.start_shutdown());
+        prepare();
         let runtime = &self.partitions[0].runtime;
         _ = self.shutdown_deadline.set(runtime.to_instant(runtime.now() + timeout));
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Relaxed)
     }
 
     pub(crate) async fn wait_until_stopped(&self) -> ShutdownReport {
@@ -144,9 +158,18 @@ impl Supervisor {
         self.progressed.notify_waiters();
     }
 
-    /// Waits for the start of a shutdown, and then for the work in progress.
-    async fn wait_for_shutdown(&self) {
+    /// Waits for the start of a shutdown or a restart, and then for the work in progress.
+    async fn wait_for_shutdown(&self, restart: &mut Option<Restart>) {
         let deadline = *self.shutdown_deadline.wait().await;
+        *restart = self.partitions[0].settings.persistence.as_ref().and_then(|persistence| persistence.take_restart());
+        let report = match restart {
+            Some(restart) => restart.hand_over(self).await,
+            None => self.finish_work(deadline).await,
+        };
+        _ = self.report.set(report);
+    }
+
+    async fn finish_work(&self, deadline: Instant) -> ShutdownReport {
         let mut report = ShutdownReport::default();
         let drain = tokio::time::timeout_at(deadline, self.wait_for_partitions(Endpoint::is_drained));
         if self.shutdown_interrupted.run_until_cancelled(drain).await.is_none_or(|result| result.is_err()) {
@@ -167,7 +190,7 @@ impl Supervisor {
                 )
             });
         }
-        _ = self.report.set(report);
+        report
     }
 
     fn close_endpoints(&self, is_stopped: bool) {

@@ -10,8 +10,8 @@ use tercet_proto::WeakObject;
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
+use super::LockedDirectory;
 use crate::object::HostedObject;
-use crate::platform::StateDirectory;
 use crate::shared::State;
 use crate::{Node, ObjectKey, Reference, ReferenceError};
 
@@ -41,7 +41,7 @@ pub(crate) struct Claim {
     released: Arc<CancellationToken>,
     /// It was entered for a load, whose result is stale once another instance has replaced it.
     is_load: bool,
-    _directory: Arc<dyn StateDirectory>,
+    _directory: Arc<LockedDirectory>,
 }
 
 pub(super) enum Lookup {
@@ -53,7 +53,7 @@ pub(super) enum Lookup {
 }
 
 impl Instances {
-    pub fn create_claim(self: &Arc<Self>, key: ObjectKey, directory: Arc<dyn StateDirectory>) -> Claim {
+    pub(super) fn create_claim(self: &Arc<Self>, key: ObjectKey, directory: Arc<LockedDirectory>) -> Claim {
         Claim { instances: self.clone(), key, released: Arc::default(), is_load: false, _directory: directory }
     }
 

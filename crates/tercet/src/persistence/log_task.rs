@@ -24,17 +24,19 @@ pub(super) struct LogStatus {
     pub error: Option<Arc<io::Error>>,
     /// The sequence that it should have covered.
     failed_sequence: u64,
+    /// Whether this process has written the file.
+    pub has_written: bool,
     has_ended: bool,
 }
 
 impl Persistence {
     /// The task ends after [`Persistence::close`].
-    pub fn spawn_log_task(self: &Arc<Self>, shared: &Arc<Shared>) -> Option<JoinHandle<()>> {
+    pub(super) fn spawn_log_task(self: &Arc<Self>, shared: &Arc<Shared>) -> Option<JoinHandle<()>> {
         let (directory, shared) = (self.get_resources().ok()?.directory, shared.clone());
         let persistence = scopeguard::guard(self.clone(), |persistence| {
             persistence.log_status.send_modify(|status| status.has_ended = true)
         });
-        Some(shared.runtime.clone().spawn(async move { persistence.write_log(&shared, &*directory).await }))
+        Some(shared.runtime.clone().spawn(async move { persistence.write_log(&shared, &*directory.files).await }))
     }
 
     async fn write_log(&self, shared: &Arc<Shared>, directory: &dyn StateDirectory) {
@@ -72,6 +74,7 @@ impl Persistence {
         shared.update(|state| state.endpoint.finish_state_write(write, is_durable));
         self.log_status.send_modify(|status| {
             *if is_durable { &mut status.durable_sequence } else { &mut status.failed_sequence } = sequence;
+            status.has_written |= is_durable;
             status.error = result.err().map(Arc::new);
         });
         is_durable

@@ -1,48 +1,65 @@
 //! Persistent objects, whose references survive a restart of their host (`docs/persistence.md`).
 
+pub(crate) mod handover;
+mod input_gate;
 mod instances;
 mod load_permits;
 mod loader;
 mod log_task;
+mod restart;
 
 use std::io;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use tercet_proto::StoredState;
+use tercet_proto::{StoredState, log_line};
 use tokio::sync::{Notify, watch};
-use tokio_util::sync::CancellationToken;
+use tokio::task::JoinHandle;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::handover::{Handover, Successor, Successors};
+use self::input_gate::InputGate;
 pub(crate) use self::instances::Claim;
 use self::instances::Instances;
 use self::load_permits::LoadPermits;
 pub(crate) use self::loader::{ObjectLoader, restore_reference};
 use self::log_task::LogStatus;
-use crate::driver::Executor;
-use crate::platform::StateDirectory;
-use crate::{Config, Node, NodeId, NodeKey, ObjectKey, ReferenceError, Remote};
-
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+pub(crate) use self::restart::Restart;
+pub use self::restart::RestartReport;
+use self::restart::RestartState;
+use crate::platform::{Sockets, StateDirectory, report_socket};
+use crate::shared::Shared;
+use crate::{Node, NodeId, ObjectKey, ReferenceError, Remote};
 
 /// What a node with a state directory has.
 pub(crate) struct Persistence {
     pub state: Arc<StoredState>,
+    path: PathBuf,
     /// Absent once the node has stopped. The directory stays locked while a load, an instance or a write has a clone.
     resources: Mutex<Option<Resources>>,
+    directory_released: CancellationToken,
     instances: Arc<Instances>,
     load_permits: LoadPermits,
     /// Wakes the log's task.
     pub state_changed: Notify,
     log_status: watch::Sender<LogStatus>,
+    successors: Arc<Successors>,
+    input_gate: InputGate,
+    restart: RestartState,
     closed: CancellationToken,
 }
 
 #[derive(Clone)]
 struct Resources {
-    directory: Arc<dyn StateDirectory>,
+    directory: Arc<LockedDirectory>,
     loader: Option<ObjectLoader>,
+}
+
+/// The fields are dropped in order.
+struct LockedDirectory {
+    files: Box<dyn StateDirectory>,
+    _released: DropGuard,
 }
 
 impl Node {
@@ -130,37 +147,74 @@ impl Node {
 }
 
 impl Persistence {
-    /// Locks and reads the directory, and durably records this start.
+    /// Locks and reads the directory, continues a predecessor's clock, and durably records this start unless that has done so.
     pub async fn open(
-        runtime: &Executor,
-        path: &Path,
-        key: &NodeKey,
-        config: &Config,
+        mut successor: Successor<'_>,
         loader: Option<ObjectLoader>,
-    ) -> io::Result<Self> {
-        let directory: Arc<dyn StateDirectory> =
-            lock_directory(runtime, path, 2 * config.shutdown_timeout).await?.into();
-        let (file, entropy) = (directory.read().await?, runtime.platform.create_entropy());
+    ) -> io::Result<(Self, Option<Handover>)> {
+        let (files, handover) = successor.lock_directory().await?;
+        let Successor { ref mut runtime, path, key, config, .. } = successor;
+        handover.iter().for_each(|handover| handover.continue_clock(runtime));
+        let (file, entropy) = (files.read().await?, runtime.platform.create_entropy());
         let state =
             StoredState::open(file.as_ref().map(|file| (&file.bytes[..], &file.identity[..])), key, config, entropy)
                 .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         log_task::advance_wall_clock(runtime, &state);
-        if let Some(write) = state.poll_write(runtime.now()) {
-            directory.replace(write.bytes).await?;
+        let log_status = watch::Sender::<LogStatus>::default();
+        if !handover.as_ref().is_some_and(|handover| handover.inheritance.continue_generation(&state)) {
+            files.replace(state.poll_write(runtime.now()).expect("a start replaces the file").bytes).await?;
+            log_status.send_modify(|status| status.has_written = true);
         }
-        Ok(Self {
+        let directory_released = CancellationToken::new();
+        let directory = Arc::new(LockedDirectory { files, _released: directory_released.clone().drop_guard() });
+        let persistence = Self {
             state: Arc::new(state),
+            path: path.into(),
             resources: Mutex::new(Some(Resources { directory, loader })),
+            directory_released,
             instances: Arc::default(),
             load_permits: LoadPermits::new(config.max_concurrent_loads),
             state_changed: Notify::new(),
-            log_status: watch::Sender::default(),
+            log_status,
+            successors: Arc::default(),
+            input_gate: InputGate::default(),
+            restart: RestartState::default(),
             closed: CancellationToken::new(),
-        })
+        };
+        Ok((persistence, handover))
+    }
+
+    /// Keeps duplicates of `sockets` for a successor, and returns the sockets that the drivers must use.
+    pub fn register_sockets(&self, sockets: Sockets) -> io::Result<Sockets> {
+        if let Some(listener) = sockets.listener.as_ref().and_then(|listener| listener.get_descriptor()) {
+            let others = sockets.datagram_sockets.iter().filter_map(|socket| socket.get_descriptor());
+            let duplicates = [listener].into_iter().chain(others).map(|descriptor| descriptor.try_clone_to_owned());
+            let duplicates = duplicates.collect::<io::Result<Vec<_>>>()?;
+            duplicates.iter().for_each(report_socket);
+            *self.successors.descriptors.lock() = duplicates;
+        }
+        Ok(self.input_gate.wrap_sockets(sockets))
+    }
+
+    /// Starts the tasks that end after [`Self::close`], and returns that of the log.
+    pub fn spawn_tasks(self: &Arc<Self>, shared: &Arc<Shared>) -> Option<JoinHandle<()>> {
+        match (!shared.runtime.is_simulated).then(|| handover::bind_listener(&self.path)) {
+            Some(Ok(listener)) => {
+                let task = self.successors.clone().serve_successors(shared.clone(), listener);
+                shared.runtime.spawn(self.closed.clone().run_until_cancelled_owned(task));
+            }
+            Some(Err(error)) => shared.write_log(|| {
+                log_line!(WARN, %error, "cannot create a socket in the state directory; no successor can take this node over")
+            }),
+            None => {}
+        }
+        self.spawn_log_task(shared)
     }
 
     /// Ends the loads, and lets the log's task end after its last write.
     pub fn close(&self) {
+        self.successors.descriptors.lock().clear();
+        drop(self.take_restart());
         let resources = self.resources.lock().take();
         self.closed.cancel();
         drop(resources);
@@ -173,24 +227,5 @@ impl Persistence {
 
     fn get_resources(&self) -> Result<Resources, ReferenceError> {
         self.resources.lock().clone().ok_or(ReferenceError::Session(crate::SessionError::LocalShutdown))
-    }
-}
-
-/// Waits for a predecessor that is still shutting down, which can take longer than its timeout.
-async fn lock_directory(runtime: &Executor, path: &Path, timeout: Duration) -> io::Result<Box<dyn StateDirectory>> {
-    let deadline = runtime.now() + timeout;
-    loop {
-        match runtime.platform.open_state_directory(path) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock && runtime.now() < deadline => {
-                tokio::time::sleep(LOCK_POLL_INTERVAL).await
-            }
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                return Err(io::Error::new(
-                    error.kind(),
-                    format!("{error}, still after {timeout:?}, which is twice shutdown_timeout"),
-                ));
-            }
-            result => return result,
-        }
     }
 }

@@ -25,12 +25,16 @@ pub async fn read_start_error(path: &Path) -> io::Error {
 async fn lock_excludes_other_processes_and_other_nodes() {
     let mut host = Host::start("shutdown_timeout = '100ms'").await;
     let error = host.read_start_error().await;
-    assert!(error.contains("another process has locked it"), "{error}");
+    assert!(
+        error.contains("another process has locked it") && error.contains("does not hand the node over"),
+        "{error}"
+    );
     host.kill().await;
     let node = create_builder(&host.get_path("tercet")).start().await.unwrap();
     assert_eq!(read_start_error(&host.get_path("tercet")).await.kind(), ErrorKind::WouldBlock);
     // The second node has not closed a descriptor of the lock file.
-    assert_eq!(host.read_start_error().await, error);
+    let error = host.read_start_error().await;
+    assert!(error.contains("another process has locked it"), "{error}");
     node.shutdown().await;
     host.resume().await;
 }
@@ -45,6 +49,7 @@ async fn empty_or_copied_directory_refuses_every_token_and_a_moved_one_does_not(
         ("mv tercet original && cp -a original tercet && rm -r original", &refused),
         ("mv tercet original && cp -al original tercet", &refused),
         ("cp -a tercet/state backup && mv backup tercet/state", &refused),
+        ("rm tercet/length-*", &refused),
     ] {
         let (_, counter) = host.open_counter(1).await;
         host.kill().await;
@@ -53,6 +58,40 @@ async fn empty_or_copied_directory_refuses_every_token_and_a_moved_one_does_not(
         host.resume().await;
         assert_eq!(&read_after_restart(&counter).await, expected, "{script}");
     }
+}
+
+#[tokio::test]
+async fn backup_that_is_copied_over_the_files_revives_no_gift() {
+    let mut host = Host::start("").await;
+    let run_script = |host: &Host, script: &str| {
+        let status = std::process::Command::new("sh").args(["-c", script]).current_dir(host.get_path(".")).status();
+        assert!(status.unwrap().success(), "{script}");
+    };
+    for (restore, is_running) in [
+        ("cp backup/state tercet/state", false),
+        ("cp -p backup/state tercet/state", true),
+        ("cp -p backup/* tercet", false),
+        ("rm tercet/length-* && cp -p backup/* tercet", false),
+    ] {
+        let (_giver, counter) = host.open_counter(1).await;
+        let (revocable, revoker) = counter.revocable();
+        let (_holder, gift) = give_counter(&revocable).await;
+        run_script(&host, "rm -rf backup && cp -a tercet backup && rm backup/handover");
+        // This holder stands for one that has missed the revocation, and keeps its token.
+        let token_holder = host.open_counter(2).await;
+        revoker.revoke().await.unwrap();
+        is_running.then(|| run_script(&host, restore));
+        host.kill().await;
+        (!is_running).then(|| run_script(&host, restore));
+        host.resume().await;
+        assert!(read_after_restart(&gift).await.is_err(), "{restore}");
+        assert_eq!(read_after_restart(&token_holder.1).await, Err(ReferenceError::RestoreRefused), "{restore}");
+    }
+    let (_holder, counter) = host.open_counter(1).await;
+    host.kill().await;
+    run_script(&host, "cp tercet/state backup/state && cp backup/state tercet/state");
+    host.resume().await;
+    assert_eq!(read_after_restart(&counter).await, Ok(0));
 }
 
 #[tokio::test]

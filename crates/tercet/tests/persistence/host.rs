@@ -2,11 +2,13 @@
 
 use std::io::{self, Read};
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::atomic::{AtomicU8, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tercet::*;
@@ -26,6 +28,13 @@ pub trait Counter {
     /// Adds 100, and never returns.
     async fn hang(&self);
     async fn open_sibling(&self, context: Context, key: u64) -> CounterRef;
+    async fn get_process_id(&self) -> u32 {
+        std::process::id()
+    }
+    /// Returns the stream's length, or `None` if it fails.
+    async fn upload(&self, stream: ByteStream) -> Option<u64> {
+        tokio::io::copy(&mut { stream }, &mut tokio::io::sink()).await.ok()
+    }
 }
 
 #[interface]
@@ -101,12 +110,14 @@ impl Store for FileStore {
     }
 }
 
-/// Prints the store's URI or an error, and shuts down when the standard input ends.
+/// Prints the store's URI or an error, and shuts down when the standard input ends. If the file `grace_period_ms` exists, it also
+/// stops for a successor, and its shutdown is one for a restart. It prints its report.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "the other tests start it as a process"]
 async fn run_host() {
     let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE).map(PathBuf::from) else { return };
     let store = FileStore(directory.clone());
+    let grace_period = std::fs::read_to_string(directory.join("grace_period_ms")).ok();
     let builder = Node::builder()
         .key(NodeKey::load_or_generate(directory.join("key")).unwrap())
         .listen(std::fs::read_to_string(directory.join("address")).unwrap().parse().unwrap())
@@ -127,12 +138,20 @@ async fn run_host() {
         Err(error) => return eprintln!("{error}"),
     };
     eprintln!("{}", node.publish("store", &StoreRef::new(&node, store)).unwrap().expose());
-    _ = tokio::task::spawn_blocking(|| io::stdin().read(&mut [0])).await;
-    node.shutdown().await;
+    let input = tokio::task::spawn_blocking(|| io::stdin().read(&mut [0]));
+    let Some(grace_period) = grace_period.map(|text| Duration::from_millis(text.parse().unwrap())) else {
+        return input.then(|_| node.shutdown()).await;
+    };
+    let report = tokio::select! {
+        report = node.shutdown_for_successor(grace_period) => report,
+        _ = input => node.shutdown_for_restart(grace_period).await,
+    };
+    eprintln!("{report:?}");
+    std::process::exit(0);
 }
 
 pub struct Host {
-    process: Option<Child>,
+    pub process: Option<Child>,
     directory: TempDir,
     pub uri: Uri,
 }
@@ -146,7 +165,17 @@ pub fn allocate_address() -> SocketAddr {
 
 impl Host {
     pub async fn start(config: &str) -> Self {
-        let directory = tempfile::tempdir().unwrap();
+        Self::start_in(tempfile::tempdir().unwrap(), config).await
+    }
+
+    /// Starts a host that hands its node over. The path of its state directory is too long for a socket address.
+    pub async fn start_restartable(config: &str, grace_period: Duration) -> Self {
+        let directory = TempDir::with_prefix("x".repeat(120)).unwrap();
+        std::fs::write(directory.path().join("grace_period_ms"), grace_period.as_millis().to_string()).unwrap();
+        Self::start_in(directory, config).await
+    }
+
+    async fn start_in(directory: TempDir, config: &str) -> Self {
         std::fs::write(directory.path().join("address"), allocate_address().to_string()).unwrap();
         std::fs::write(directory.path().join("config.toml"), config).unwrap();
         let (process, line) = spawn_process(directory.path()).await;
@@ -170,7 +199,33 @@ impl Host {
     }
 
     pub fn send_signal(&self, signal: Signal) {
-        kill_process(Pid::from_raw(self.process.as_ref().unwrap().id().unwrap() as i32).unwrap(), signal).unwrap();
+        kill_process(get_pid(self.process.as_ref().unwrap()), signal).unwrap();
+    }
+
+    /// Returns the command of a further process, which `sh` starts after `script`.
+    pub fn create_command(&self, script: &str) -> Command {
+        create_command(self.directory.path(), script)
+    }
+
+    /// Waits until `process` serves, and returns the process that it replaces.
+    pub async fn adopt_process(&mut self, mut process: Child) -> Option<Child> {
+        assert_eq!(read_line(&mut process).await, self.uri.expose());
+        self.process.replace(process)
+    }
+
+    /// Starts a successor, and returns the report of its predecessor.
+    pub async fn take_over(&mut self) -> String {
+        let mut predecessor = self.adopt_process(self.create_command("").spawn().unwrap()).await.unwrap();
+        read_line(&mut predecessor).await
+    }
+
+    /// Returns the report once the process has exited.
+    pub async fn stop_for_restart(&mut self) -> String {
+        let mut process = self.process.take().unwrap();
+        drop(process.stdin.take());
+        let report = read_line(&mut process).await;
+        assert!(process.wait().await.unwrap().success());
+        report
     }
 
     pub async fn kill(&mut self) {
@@ -198,13 +253,73 @@ impl Host {
     }
 }
 
-async fn spawn_process(directory: &Path) -> (Child, String) {
-    let mut command = Command::new(std::env::current_exe().unwrap());
+fn create_command(directory: &Path, script: &str) -> Command {
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("{script}\nexec \"$0\" \"$@\"")]).arg(std::env::current_exe().unwrap());
     command.args(["host::run_host", "--exact", "--ignored", "--nocapture"]).env(DIRECTORY_VARIABLE, directory);
     command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true);
-    let mut process = command.spawn().unwrap();
-    let line = BufReader::new(process.stderr.as_mut().unwrap()).lines().next_line().await.unwrap().unwrap();
+    command
+}
+
+async fn spawn_process(directory: &Path) -> (Child, String) {
+    let mut process = create_command(directory, "").spawn().unwrap();
+    let line = read_line(&mut process).await;
     (process, line)
+}
+
+pub async fn read_line(process: &mut Child) -> String {
+    let mut lines = BufReader::with_capacity(1, process.stderr.as_mut().unwrap()).lines();
+    tokio::time::timeout(TIMEOUT, lines.next_line()).await.unwrap().unwrap().unwrap()
+}
+
+pub fn get_pid(process: &Child) -> Pid {
+    Pid::from_raw(process.id().unwrap() as i32).unwrap()
+}
+
+/// Adds to `counter` until `action` has ended, and once more. Checks that each call ran at most once and in order, and returns
+/// how many had an unknown outcome.
+pub async fn count_unknown_calls(counter: &CounterRef, action: impl Future<Output = ()>) -> u64 {
+    let (mut total, mut unknown_count, mut uncertain_count) = (counter.get().await.unwrap(), 0, 0);
+    let has_ended = std::cell::Cell::new(false);
+    let load = async {
+        loop {
+            let is_last = has_ended.get();
+            for result in
+                futures_util::future::join_all([counter.add(1), counter.add(1)].map(IntoFuture::into_future)).await
+            {
+                match result {
+                    Ok(actual) => {
+                        assert!((1..=1 + uncertain_count).contains(&(actual - total)), "{actual} follows {total}");
+                        (total, uncertain_count) = (actual, 0);
+                    }
+                    Err(CallError::OutcomeUnknown(_)) => {
+                        (unknown_count, uncertain_count) = (unknown_count + 1, uncertain_count + 1)
+                    }
+                    Err(error) => panic!("a call has failed: {error}"),
+                }
+            }
+            if is_last && uncertain_count == 0 {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::join!(load, action.map(|()| has_ended.set(true)));
+    unknown_count
+}
+
+/// Receives up to `length` bytes from a Unix socket, with their descriptors.
+pub fn receive_with_descriptors(socket: &impl AsFd, length: usize) -> (Vec<u8>, Vec<OwnedFd>) {
+    use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
+    let (mut bytes, mut space) = (vec![0; length], [std::mem::MaybeUninit::uninit(); 1024]);
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let result = recvmsg(socket, &mut [io::IoSliceMut::new(&mut bytes)], &mut control, RecvFlags::CMSG_CLOEXEC);
+    bytes.truncate(result.map_or(0, |result| result.bytes));
+    let list_descriptors = |message| match message {
+        RecvAncillaryMessage::ScmRights(descriptors) => descriptors.collect(),
+        _ => Vec::new(),
+    };
+    (bytes, control.drain().flat_map(list_descriptors).collect())
 }
 
 pub async fn start_node() -> Node {

@@ -14,5 +14,8 @@ macro_rules! assert_matches {
 mod directory;
 mod host;
 mod instances;
+mod restart;
+mod restart_faults;
 mod restoration;
 mod revocation;
+mod systemd;

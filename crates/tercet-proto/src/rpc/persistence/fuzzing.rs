@@ -24,5 +24,6 @@ pub fn open_state(mut records: &[u8], suffix: &[u8], claims: &[u8]) {
     file.clone_from(&rewritten);
     set_file_identity(&mut file, &[]);
     let contents = Contents::decode_file(&file, &[], config.max_logged_revocations).ok().flatten();
-    assert_eq!(contents.expect("the file is valid").encode_file().0, rewritten);
+    let contents = contents.expect("the file is valid");
+    assert_eq!(Contents { generation: contents.generation - 1, ..contents }.encode_file().0, rewritten);
 }

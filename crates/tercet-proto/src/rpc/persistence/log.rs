@@ -19,7 +19,7 @@ const MIN_GIVER_SHARE_DIVISOR: usize = 64;
 /// A position in the history of a state directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::rpc) struct Stamp {
-    /// Counts the processes that have opened the directory.
+    /// Rises with each process that opens the directory.
     pub generation: u64,
     /// Counts the entries that this process has made.
     pub sequence: u64,

@@ -104,6 +104,22 @@ impl StoredState {
         Ok(Self { keys, token_lifetime: config.restore_token_lifetime, max_entry_count, log })
     }
 
+    /// Returns the error that [`Self::open`] would return for these bytes.
+    pub fn check_file(file: &[u8]) -> Result<(), StateFileError> {
+        Contents::decode_file(file, &[], usize::MAX).map(drop)
+    }
+
+    /// Returns a fingerprint of the key and the state ID, and this generation. Each start advances that by one or two.
+    pub fn get_generation(&self) -> ([u8; 8], u64) {
+        (self.keys.fingerprint, lock(&self.log).contents.generation)
+    }
+
+    /// Uses the generation that the file has reserved, so that the node can read packets before its first write. Only the one
+    /// process to which the file's writer has handed the node over may call this, once, right after [`Self::open`].
+    pub fn use_reserved_generation(&self) {
+        lock(&self.log).contents.generation -= 1;
+    }
+
     /// Reports the time since the Unix epoch at `now`, and removes the expired entries. A step backwards is ignored.
     pub fn advance_wall_clock(&self, now: Time, wall_time: Duration) {
         let log = &mut *lock(&self.log);

@@ -104,11 +104,11 @@ impl Contents {
         self.revocations.revokers.len() + self.revocations.givers.len() + self.evictions.len()
     }
 
-    /// Returns a file of one block, which still needs [`set_file_identity`].
+    /// Returns a file of one block, which still needs [`set_file_identity`]. It reserves the next generation for a successor.
     pub fn encode_file(&self) -> (Vec<u8>, FileEnd) {
         let Self { state_id, generation, high_water_mark, ref revocations, ref evictions } = *self;
         let summary = [
-            Record::Start { state_id, generation },
+            Record::Start { state_id, generation: generation.saturating_add(1) },
             Record::Horizons { revocations: revocations.get_horizon(), evictions: evictions.horizon },
             Record::HighWaterMark(high_water_mark),
         ];

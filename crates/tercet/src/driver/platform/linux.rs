@@ -134,6 +134,14 @@ pub(super) fn read_suspended_time() -> Duration {
     Duration::from_nanos(MAX_NANOSECONDS.load(Relaxed).cast_unsigned())
 }
 
+/// Returns the time since the machine booted, without the offset of this process's time namespace.
+pub(super) fn read_boot_time() -> Duration {
+    let offsets = std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+    let mut fields = offsets.split_whitespace().skip_while(|&field| field != "boottime").skip(1);
+    let [seconds, nanoseconds] = [(); 2].map(|()| fields.next().and_then(|field| field.parse().ok()).unwrap_or(0i64));
+    Duration::from_nanos((read_nanoseconds(ClockId::Boottime) - seconds * 1_000_000_000 - nanoseconds).cast_unsigned())
+}
+
 fn read_nanoseconds(clock: ClockId) -> i64 {
     let time = clock_gettime(clock);
     time.tv_sec * 1_000_000_000 + time.tv_nsec

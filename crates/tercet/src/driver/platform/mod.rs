@@ -8,12 +8,15 @@ mod linux;
 mod resolver;
 mod state_directory;
 mod system;
+#[cfg(target_os = "linux")]
+mod systemd;
 mod udp;
 mod wall_clock;
 
 use std::fmt::Debug;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::path::Path;
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -24,8 +27,9 @@ use tercet_proto::{DatagramError, Entropy, Transmit};
 use tokio::time::Instant;
 
 pub(crate) use self::interfaces::list_interface_ips;
-pub(crate) use self::system::System;
+pub(crate) use self::state_directory::read_state_file;
 pub use self::system::observe_sockets;
+pub(crate) use self::system::{System, adopt_sockets, report_socket};
 use crate::Config;
 
 /// A future that can be spawned.
@@ -57,6 +61,26 @@ pub trait Platform: Debug + Send + Sync {
     /// Returns the time since the Unix epoch. Only a node with a state directory reads it.
     fn read_wall_clock(&self) -> Duration {
         UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    /// Returns a clock that all processes of the machine share, and that neither stops nor goes back.
+    fn read_system_time(&self) -> Duration {
+        rustix::time::clock_gettime(rustix::time::ClockId::Monotonic).try_into().unwrap_or_default()
+    }
+
+    /// Whether a supervisor can keep a handover with that many sockets until the node's next process starts.
+    fn can_store_handover(&self, _socket_count: usize) -> bool {
+        false
+    }
+
+    /// Leaves `bytes` and `sockets` to the next process with that state directory. The port stays open meanwhile.
+    fn store_handover(&self, _directory: &Path, _bytes: &[u8], _sockets: &[OwnedFd]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Returns what [`store_handover`](Self::store_handover) has left, at most once. The node has locked the directory.
+    fn take_handover(&self, _directory: &Path) -> Option<(Vec<u8>, Vec<OwnedFd>)> {
+        None
     }
 
     /// Returns the heap's free pages to the operating system, in the background.
@@ -136,6 +160,11 @@ pub trait DatagramSocket: Send + Sync {
     fn wait_for_error(&self) -> Pin<Box<dyn Future<Output = (SocketAddr, DatagramError)> + Send + '_>> {
         Box::pin(std::future::pending())
     }
+
+    /// Returns what a successor needs to use this socket.
+    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
 }
 
 /// Consecutive datagrams from one source.
@@ -156,6 +185,11 @@ pub struct Datagram<'a> {
 pub trait Listener: Send + Sync {
     /// Returns the next connection and its source.
     fn poll_accept(&self, context: &mut Context<'_>) -> Poll<io::Result<(Box<dyn StreamSocket>, SocketAddr)>>;
+
+    /// Returns what a successor needs to use this listener.
+    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
 }
 
 /// A TCP connection.

@@ -18,6 +18,9 @@ use super::{BoxFuture, StateDirectory, StateFile};
 const LOCK_FILE: &str = "lock";
 const STATE_FILE: &str = "state";
 const NEW_STATE_FILE: &str = "state.new";
+/// Starts the name of the marker: an empty file whose name continues with the state file's ID and its durable length. Copying a
+/// backup over the directory's files changes no name, so it leaves a state file that is shorter than its marker says.
+const MARKER_PREFIX: &str = "length-";
 
 /// A device and an inode.
 type FileId = (u64, u64);
@@ -35,9 +38,15 @@ struct Files {
     path: PathBuf,
     directory: File,
     /// Present from the first replacement on. Appends then need no free descriptor.
-    state: Mutex<Option<File>>,
+    state: Mutex<Option<OpenState>>,
     lock: File,
     _registration: ScopeGuard<FileId, fn(FileId)>,
+}
+
+struct OpenState {
+    file: File,
+    length: u64,
+    marker_name: String,
 }
 
 impl LockedDirectory {
@@ -67,41 +76,64 @@ impl LockedDirectory {
 }
 
 impl Files {
-    /// A copy has another inode, or a reused one with a later birth time. A device number can change at a reboot.
-    fn read_identity(&self, state: &File) -> io::Result<Vec<u8>> {
-        let mut identity = Vec::new();
-        for file in [&self.directory, &self.lock, state] {
-            let metadata = file.metadata()?;
-            let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-            identity.extend(metadata.ino().to_be_bytes());
-            identity.extend(birth_time.unwrap_or_default().as_nanos().to_be_bytes());
+    fn read_identity(&self, state: &File, marker_name: &str) -> io::Result<Vec<u8>> {
+        let marker = self.path.join(marker_name).metadata()?;
+        let files = [self.directory.metadata()?, self.lock.metadata()?, state.metadata()?, marker];
+        Ok(files.iter().flat_map(|metadata| format_stable_id(metadata).into_bytes()).collect())
+    }
+
+    fn list_markers(&self) -> io::Result<Vec<String>> {
+        let entries = self.path.read_dir()?.collect::<io::Result<Vec<_>>>()?;
+        let names = entries.iter().filter_map(|entry| entry.file_name().into_string().ok());
+        Ok(names.filter(|name| name.starts_with(MARKER_PREFIX)).collect())
+    }
+
+    /// Returns the name of the only marker, after creating it or removing the others.
+    fn prepare_marker(&self) -> io::Result<String> {
+        let mut names = self.list_markers()?;
+        let name = names.pop().unwrap_or(MARKER_PREFIX.into());
+        names.iter().try_for_each(|name| std::fs::remove_file(self.path.join(name)))?;
+        if !self.path.join(&name).exists() {
+            create_options().open(self.path.join(&name))?;
         }
-        Ok(identity)
+        Ok(name)
+    }
+
+    /// Records that `state` is durable. A power loss may undo this, which refuses no token.
+    fn rename_marker(&self, state: &mut OpenState) -> io::Result<()> {
+        let name = format!("{}{}", format_marker_stem(&state.file)?, state.length);
+        std::fs::rename(self.path.join(&state.marker_name), self.path.join(&name))?;
+        state.marker_name = name;
+        Ok(())
     }
 }
 
 impl StateDirectory for LockedDirectory {
     fn read(&self) -> BoxFuture<io::Result<Option<StateFile>>> {
         self.run_blocking(|files| {
-            let mut file = match File::open(files.path.join(STATE_FILE)) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-                result => result?,
+            let Some((file, bytes)) = read_state_file(&files.path)? else { return Ok(None) };
+            let stem = format_marker_stem(&file)?;
+            let parse_length = |name: &str| name.strip_prefix(&stem)?.parse::<usize>().ok();
+            let identity = match &files.list_markers()?[..] {
+                [name] if parse_length(name) <= Some(bytes.len()) => files.read_identity(&file, name)?,
+                _ => Vec::new(),
             };
-            let mut bytes = Vec::new();
-            file.read_to_end(&mut bytes)?;
-            Ok(Some(StateFile { bytes, identity: files.read_identity(&file)? }))
+            Ok(Some(StateFile { bytes, identity }))
         })
     }
 
     fn append(&self, bytes: Vec<u8>, header: Vec<u8>) -> BoxFuture<io::Result<()>> {
         self.run_blocking(move |files| {
             let mut state = files.state.lock();
-            let file = state.as_mut().ok_or(io::ErrorKind::NotFound)?;
-            file.write_all(&bytes)?;
-            file.sync_data()?;
-            file.write_all_at(&header, 0)?;
-            match get_file_id(&file.metadata()?) == get_file_id(&files.path.join(STATE_FILE).metadata()?) {
-                true => Ok(()),
+            let state = state.as_mut().ok_or(io::ErrorKind::NotFound)?;
+            let is_intact = state.file.metadata()?.len() == state.length;
+            state.file.write_all_at(&bytes, state.length)?;
+            state.file.sync_data()?;
+            state.file.write_all_at(&header, 0)?;
+            state.length += bytes.len() as u64;
+            let named_id = get_file_id(&files.path.join(STATE_FILE).metadata()?);
+            match is_intact && get_file_id(&state.file.metadata()?) == named_id {
+                true => files.rename_marker(state),
                 false => Err(io::Error::other("another program has replaced it")),
             }
         })
@@ -111,14 +143,37 @@ impl StateDirectory for LockedDirectory {
         self.run_blocking(move |files| {
             let new_path = files.path.join(NEW_STATE_FILE);
             let mut file = create_options().truncate(true).open(&new_path)?;
-            tercet_proto::set_file_identity(&mut bytes, &files.read_identity(&file)?);
+            let marker_name = files.prepare_marker()?;
+            tercet_proto::set_file_identity(&mut bytes, &files.read_identity(&file, &marker_name)?);
             file.write_all(&bytes)?;
             file.sync_all()?;
             std::fs::rename(new_path, files.path.join(STATE_FILE))?;
-            *files.state.lock() = Some(file);
+            let state = OpenState { file, length: bytes.len() as u64, marker_name };
+            files.rename_marker(files.state.lock().insert(state))?;
             files.directory.sync_all()
         })
     }
+}
+
+/// Reads the state file of `directory`, if it exists. This needs no lock.
+pub(crate) fn read_state_file(directory: &Path) -> io::Result<Option<(File, Vec<u8>)>> {
+    let mut file = match File::open(directory.join(STATE_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    Ok(Some((file, bytes)))
+}
+
+/// A copy has another inode, or a reused one with a later birth time. A device number can change at a reboot.
+fn format_stable_id(metadata: &Metadata) -> String {
+    let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    format!("{:x}-{:x}-", metadata.ino(), birth_time.unwrap_or_default().as_nanos())
+}
+
+fn format_marker_stem(state: &File) -> io::Result<String> {
+    Ok(format!("{MARKER_PREFIX}{}", format_stable_id(&state.metadata()?)))
 }
 
 fn lock_file(file: &File) -> io::Result<()> {

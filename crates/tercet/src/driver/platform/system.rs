@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, Shutdown, SocketAddr};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 
@@ -31,7 +31,7 @@ pub fn observe_sockets(observer: fn(BorrowedFd<'_>)) {
     _ = SOCKET_OBSERVER.set(observer);
 }
 
-fn report_socket(socket: &impl AsFd) {
+pub(crate) fn report_socket(socket: &impl AsFd) {
     SOCKET_OBSERVER.get().inspect(|observer| observer(socket.as_fd()));
 }
 
@@ -83,6 +83,26 @@ impl Platform for System {
         self.descriptor_limit
     }
 
+    #[cfg(target_os = "linux")]
+    fn read_system_time(&self) -> std::time::Duration {
+        super::linux::read_boot_time()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn can_store_handover(&self, socket_count: usize) -> bool {
+        socket_count < super::systemd::read_store_capacity()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn store_handover(&self, directory: &std::path::Path, bytes: &[u8], sockets: &[OwnedFd]) -> io::Result<()> {
+        super::systemd::store_handover(directory, bytes, sockets)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn take_handover(&self, directory: &std::path::Path) -> Option<(Vec<u8>, Vec<OwnedFd>)> {
+        super::systemd::take_handover(directory)
+    }
+
     /// Adds suspends of the machine to the runtime's clock, so that certificates and deadlines expire during them.
     #[cfg(target_os = "linux")]
     fn now(&self) -> Instant {
@@ -107,11 +127,31 @@ fn bind_client(config: &Config) -> io::Result<Sockets> {
 fn bind_listener(address: SocketAddr, socket_count: usize, config: &Config) -> io::Result<Sockets> {
     let socket = bind_socket(address, Type::STREAM)?;
     socket.listen(ACCEPT_QUEUE_LENGTH)?;
-    let listener = TcpListener::from_std(socket.into())?;
+    complete_sockets(socket, Vec::new(), socket_count, config)
+}
+
+/// Uses a predecessor's listener and UDP sockets, in that order, and closes or adds UDP sockets to reach `socket_count`.
+pub(crate) fn adopt_sockets(descriptors: Vec<OwnedFd>, socket_count: usize, config: &Config) -> io::Result<Sockets> {
+    let mut sockets = descriptors.into_iter().map(Socket::from).inspect(report_socket);
+    let listener = sockets.next().ok_or(io::ErrorKind::InvalidInput)?;
+    complete_sockets(listener, sockets.take(socket_count).collect(), socket_count, config)
+}
+
+/// The kernel numbers the UDP sockets of a port in the order in which they were bound, which is that of `sockets`.
+fn complete_sockets(
+    listener: Socket,
+    mut sockets: Vec<Socket>,
+    socket_count: usize,
+    config: &Config,
+) -> io::Result<Sockets> {
+    let listener = TcpListener::from_std(listener.into())?;
     let local_address = listener.local_addr()?;
-    // The first socket is bound without `SO_REUSEPORT`, so that it cannot join the sockets of another process.
-    let mut sockets = vec![bind_socket(local_address, Type::DGRAM)?];
-    for _ in 1..socket_count {
+    let is_adopted = !sockets.is_empty();
+    if !is_adopted {
+        // The first socket is bound without `SO_REUSEPORT`, so that it cannot join the sockets of another process.
+        sockets.push(bind_socket(local_address, Type::DGRAM)?);
+    }
+    while sockets.len() < socket_count {
         let socket = create_socket(local_address, Type::DGRAM)?;
         sockets[0].set_reuse_port(true)?;
         socket.set_reuse_port(true)?;
@@ -119,12 +159,12 @@ fn bind_listener(address: SocketAddr, socket_count: usize, config: &Config) -> i
         sockets.push(socket);
     }
     #[cfg(target_os = "linux")]
-    if socket_count > 1
+    if (socket_count > 1 || is_adopted && sockets[0].reuse_port()?)
         && let Err(error) = super::linux::attach_steering_filter(&sockets[0], socket_count)
     {
         tracing::debug!(%error, "cannot steer datagrams in the kernel; partitions will forward them");
     }
-    let register = |socket| UdpSocket::new(socket, config.socket_buffer_bytes, address.ip().is_unspecified());
+    let register = |socket| UdpSocket::new(socket, config.socket_buffer_bytes, local_address.ip().is_unspecified());
     let sockets: io::Result<_> = sockets.into_iter().map(|socket| Ok(Box::new(register(socket)?) as _)).collect();
     Ok(Sockets { datagram_sockets: sockets?, listener: Some(Box::new(listener)), local_address: Some(local_address) })
 }
@@ -175,6 +215,10 @@ impl Listener for TcpListener {
     fn poll_accept(&self, context: &mut Context<'_>) -> Poll<io::Result<(Box<dyn StreamSocket>, SocketAddr)>> {
         let (stream, source) = ready!(self.poll_accept(context))?;
         Poll::Ready(Ok((configure_stream(stream)?, source)))
+    }
+
+    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.as_fd())
     }
 }
 

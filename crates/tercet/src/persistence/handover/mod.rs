@@ -1,0 +1,84 @@
+//! Passes a node's sockets and its handover record from one process to the next, once and in memory.
+
+mod channel;
+mod predecessor;
+mod successor;
+
+use std::os::fd::OwnedFd;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tercet_proto::{Endpoint, HandoverError, HandoverRecord, StoredState, log_line};
+
+#[cfg(feature = "fuzzing")]
+pub(crate) use self::channel::decode_message;
+pub(crate) use self::channel::encode_message;
+pub(super) use self::channel::{Channel, Message, bind_listener};
+pub(super) use self::predecessor::Successors;
+pub(crate) use self::successor::Successor;
+use crate::driver::Executor;
+
+/// What a successor has received.
+pub(crate) struct Handover {
+    pub inheritance: Inheritance,
+    record: Option<Result<HandoverRecord, HandoverError>>,
+    /// The listener and the UDP sockets, or none if the node must bind its own.
+    pub descriptors: Vec<OwnedFd>,
+    /// Present while the predecessor waits for [`Message::Started`].
+    channel: Option<Channel>,
+}
+
+/// What a predecessor leaves beside its sockets. A later release must read it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Inheritance {
+    record: Bytes,
+    /// The predecessor's [`StoredState::get_generation`].
+    generation: ([u8; 8], u64),
+    /// Whether its state file, which reserves the next generation, is durable.
+    is_durable: bool,
+}
+
+impl Inheritance {
+    pub fn new(record: &HandoverRecord, state: &StoredState, is_durable: bool) -> Self {
+        Self { record: Bytes::from_owner(record.to_bytes()), generation: state.get_generation(), is_durable }
+    }
+
+    /// Uses the reserved generation, unless another process has run in between. Returns whether the node can start without a write.
+    pub fn continue_generation(&self, state: &StoredState) -> bool {
+        let (fingerprint, generation) = self.generation;
+        let is_reserved = state.get_generation() == (fingerprint, generation.wrapping_add(2));
+        if is_reserved {
+            state.use_reserved_generation();
+        }
+        is_reserved && self.is_durable
+    }
+}
+
+impl Handover {
+    /// The predecessor is still closing its sessions meanwhile.
+    fn new(mut inheritance: Inheritance, descriptors: Vec<OwnedFd>, channel: Option<Channel>) -> Self {
+        let record = Some(HandoverRecord::from_bytes(&std::mem::take(&mut inheritance.record)));
+        Self { inheritance, record, descriptors, channel }
+    }
+
+    pub(super) fn continue_clock(&self, runtime: &mut Executor) {
+        if let Some(Ok(record)) = &self.record {
+            // In this order, a delay can only advance the clock.
+            let instant = runtime.platform.now();
+            runtime.set_clock(instant, record.continue_clock(runtime.platform.read_system_time()));
+        }
+    }
+
+    /// Without the record, the node serves as after a crash.
+    pub fn apply_record(&mut self, endpoint: &mut Endpoint) {
+        if let Some(Err(error)) = self.record.take().map(|record| endpoint.inherit(record?)) {
+            log_line!(WARN, %error, "cannot use the predecessor's handover record; its unredeemed gifts fail");
+        }
+    }
+
+    pub async fn report_start(self) {
+        if let Some(mut channel) = self.channel {
+            _ = channel.send(&Message::Started, &[]).await;
+        }
+    }
+}
