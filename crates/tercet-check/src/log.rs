@@ -3,8 +3,8 @@
 //! The file is a sequence of 64 KiB chunks. A chunk holds frames of a length byte, a payload and a checksum byte,
 //! until the largest frame would no longer fit. The last byte of a chunk is set if the next could not be allocated.
 
-use std::fs::{self, File};
-use std::io::{self, Seek, Write};
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::sync::atomic::{Ordering, compiler_fence};
 
@@ -93,7 +93,20 @@ pub struct LogReader {
 impl LogReader {
     /// Reads the file at `path` into memory.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
-        Ok(Self { bytes: fs::read(path)? })
+        Self::open_at(path, 0)
+    }
+
+    /// Reads the file from `offset` on, which is a sum of results of [`Self::count_finished_bytes`].
+    pub fn open_at(path: impl AsRef<Path>, offset: u64) -> io::Result<Self> {
+        let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+        file.seek(SeekFrom::Start(offset))?;
+        file.read_to_end(&mut bytes)?;
+        Ok(Self { bytes })
+    }
+
+    /// Returns the length of the chunks that `records`, an iterator of this reader, has left behind.
+    pub fn count_finished_bytes(&self, records: &Records<'_>) -> u64 {
+        (self.bytes.len() - records.chunks.len()) as u64
     }
 
     /// Returns the length without the zeros at the end, which an interrupted copy can also have.

@@ -2,7 +2,11 @@
 //!
 //! Each process appends to a log of its own, and replays those of its predecessors.
 
-use std::{collections::HashMap, fs, path::Path};
+use std::{
+    collections::HashMap,
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -28,24 +32,39 @@ enum Entry {
     UploadOffset(Artifact, u64),
 }
 
-impl Store {
-    /// Opens the store in `directory` for the process `generation`. The earlier processes must have ended.
+/// A store whose previous process may still write.
+pub struct PreloadedStore {
+    contents: Contents,
+    /// The logs of earlier processes, each with the offset of the part that can still change.
+    logs: Vec<(PathBuf, u64)>,
+    writer: LogWriter,
+}
+
+impl PreloadedStore {
+    /// Reads what the earlier processes have written to `directory` so far, for the process `generation`.
     pub fn open(directory: &Path, generation: u32) -> Result<Self> {
         fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
         let get_path = |generation: u32| directory.join(format!("{generation}.log"));
-        let mut contents = Contents::default();
+        let (mut contents, mut logs) = (Contents::default(), Vec::new());
         // A process can be killed before it creates its log.
         for path in (0..generation).map(get_path).filter(|path| path.exists()) {
-            let log = LogReader::open(&path).with_context(|| format!("cannot read {path:?}"))?;
-            let mut records = log.iter();
-            for record in &mut records {
-                contents.apply_entry(postcard::from_bytes(record)?);
-            }
-            ensure!(!records.is_damaged(), "{path:?} has lost records");
+            let (offset, _) = contents.replay_log(&path, 0)?;
+            logs.push((path, offset));
         }
-        Ok(Self(Mutex::new((contents, LogWriter::create(get_path(generation))?))))
+        Ok(Self { contents, logs, writer: LogWriter::create(get_path(generation))? })
     }
 
+    /// Reads the rest. The earlier processes must have stopped writing.
+    pub fn finish_loading(mut self) -> Result<Store> {
+        for (path, offset) in self.logs {
+            let (_, is_damaged) = self.contents.replay_log(&path, offset)?;
+            ensure!(!is_damaged, "{path:?} has lost records");
+        }
+        Ok(Store(Mutex::new((self.contents, self.writer))))
+    }
+}
+
+impl Store {
     /// Returns `None` if `object` was never stored.
     pub fn get_execution_count(&self, object: ObjectId) -> Option<u64> {
         self.0.lock().0.execution_counts.get(&object).copied()
@@ -72,14 +91,23 @@ impl Store {
 }
 
 impl Contents {
-    fn apply_entry(&mut self, entry: Entry) {
-        match entry {
-            Entry::ExecutionCount(object, count) => _ = self.execution_counts.insert(object, count),
-            Entry::UploadOffset(artifact, offset) => {
-                let stored_offset = self.upload_offsets.entry(artifact).or_default();
-                *stored_offset = offset.max(*stored_offset);
-            }
+    /// Returns the length of the complete chunks after `offset`, and whether the rest looks damaged.
+    fn replay_log(&mut self, path: &Path, offset: u64) -> Result<(u64, bool)> {
+        let log = LogReader::open_at(path, offset).with_context(|| format!("cannot read {path:?}"))?;
+        let mut records = log.iter();
+        for record in &mut records {
+            self.apply_entry(postcard::from_bytes(record)?);
         }
+        Ok((log.count_finished_bytes(&records), records.is_damaged()))
+    }
+
+    /// Every value only rises, so the order and the repetition of entries do not matter.
+    fn apply_entry(&mut self, entry: Entry) {
+        let (stored_value, value) = match entry {
+            Entry::ExecutionCount(object, count) => (self.execution_counts.entry(object).or_default(), count),
+            Entry::UploadOffset(artifact, offset) => (self.upload_offsets.entry(artifact).or_default(), offset),
+        };
+        *stored_value = value.max(*stored_value);
     }
 }
 
@@ -90,16 +118,19 @@ mod tests {
     #[test]
     fn later_process_continues_from_the_logs_of_all_earlier_ones() {
         let (directory, artifact) = (tempfile::tempdir().unwrap(), Artifact { seed: 1, byte_count: 9 });
-        let first = Store::open(directory.path(), 0).unwrap();
+        let open_store = |generation| PreloadedStore::open(directory.path(), generation).unwrap();
+        let first = open_store(0).finish_loading().unwrap();
         first.store_execution_count(ObjectId(1), 0);
         first.store_execution_count(ObjectId(2), 4);
         first.store_upload_offset(artifact, 8);
-        let second = Store::open(directory.path(), 2).unwrap();
-        second.store_execution_count(ObjectId(2), 5);
+        let second = open_store(2).finish_loading().unwrap();
+        (5..20_000).for_each(|count| second.store_execution_count(ObjectId(2), count));
+        let third = open_store(3);
+        second.store_execution_count(ObjectId(2), 20_000);
         second.store_upload_offset(artifact, 7);
 
-        let third = Store::open(directory.path(), 3).unwrap();
-        assert_eq!([1, 2, 3].map(|id| third.get_execution_count(ObjectId(id))), [Some(0), Some(5), None]);
+        let third = third.finish_loading().unwrap();
+        assert_eq!([1, 2, 3].map(|id| third.get_execution_count(ObjectId(id))), [Some(0), Some(20_000), None]);
         assert_eq!(third.get_upload_offset(artifact), 8);
     }
 }

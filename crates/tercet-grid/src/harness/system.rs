@@ -97,15 +97,26 @@ pub trait ObjectReference: Send + Sync + 'static {
 pub fn run_node<S: System>(process: NodeProcess) -> Result<()> {
     start_runtime(&process.plan, process.index)?.block_on(async {
         let driver = Driver::start(process, S::HISTORY_DIRECTORY, S::read_gauges)?;
+        // A restarted process has calls to answer as soon as it listens, and needs the run's clock for them.
+        let is_restarted = driver.process.generation > 0;
+        if is_restarted {
+            driver.process.wait_for_peers().await;
+            driver.start_clock().await?;
+        }
         let system: &S = Box::leak(Box::new(S::listen(driver).await?));
-        driver.process.wait_for_peers().await;
+        match is_restarted {
+            true => driver.process.report_serving(),
+            false => driver.process.wait_for_peers().await,
+        }
         if driver.role() == Role::Scheduler {
             system.start_scheduler().await?;
         }
         meet_known_shards(driver, system).await?;
         start_residents(driver, system);
         system.start_probes();
-        driver.start_clock().await?;
+        if !is_restarted {
+            driver.start_clock().await?;
+        }
         let reason = driver.drain().await;
         // In a rolling restart the records stay open, so whatever the shutdown cuts off is scored as after a kill.
         if reason == StopReason::EndOfRun {

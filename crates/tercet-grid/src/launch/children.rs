@@ -17,6 +17,7 @@ use std::{
 
 use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use rustix::{
     event::{PollFd, PollFlags, poll},
     io::Errno,
@@ -85,6 +86,8 @@ pub(super) struct Activity {
 /// The node processes of this machine. Dropping it kills them.
 pub(super) struct Children {
     pub running: BTreeMap<NodeIndex, Child>,
+    /// The processes that a running one is about to take over from. The sampler observes them until they exit.
+    predecessors: HashMap<NodeIndex, Child>,
     pub table: ProcessTable,
     directory: PathBuf,
     nodes_by_pid: HashMap<Pid, NodeIndex>,
@@ -107,6 +110,7 @@ impl Children {
         signal_hook::flag::register(signal_hook::consts::SIGCHLD, Arc::clone(&has_exited_child))?;
         Ok(Self {
             running: BTreeMap::new(),
+            predecessors: HashMap::new(),
             table: ProcessTable::default(),
             directory: directory.to_owned(),
             nodes_by_pid: HashMap::new(),
@@ -119,7 +123,15 @@ impl Children {
         })
     }
 
-    /// Starts a process. The kernel kills it when the calling thread ends.
+    pub fn has_predecessor(&self, node: NodeIndex) -> bool {
+        self.predecessors.contains_key(&node)
+    }
+
+    pub fn list_processes(&self, node: NodeIndex) -> impl Iterator<Item = &Child> {
+        self.predecessors.get(&node).into_iter().chain(self.running.get(&node))
+    }
+
+    /// Starts a process, beside the node's running one if there is one. The kernel kills it when the calling thread ends.
     pub fn spawn_child(&mut self, node: NodeIndex, generation: u32, address: SocketAddr) -> Result<()> {
         // This path stays valid if the executable is replaced during the run.
         let mut command = process::Command::new("/proc/self/exe");
@@ -140,14 +152,17 @@ impl Children {
         let identity = ProcessIdentity { node, generation, pid: Pid::from_child(&child), address };
         let commands = child.stdin.take().context("the child has no standard input")?;
         self.nodes_by_pid.insert(identity.pid, node);
-        self.table.lock().insert(node, identity);
-        self.running.insert(node, Child { identity, phase: Phase::Spawned, commands });
+        self.table.lock().entry(node).or_insert(identity);
+        let predecessor = self.running.insert(node, Child { identity, phase: Phase::Spawned, commands });
+        self.predecessors.extend(predecessor.map(|child| (node, child)));
         Ok(())
     }
 
     /// Kills those of `nodes` that are running, and waits until they have ended.
     pub fn kill_children(&mut self, nodes: &[NodeIndex]) -> Result<()> {
-        let children: Vec<_> = nodes.iter().filter_map(|&node| self.remove_child(node)).collect();
+        let processes = nodes.iter().flat_map(|&node| self.list_processes(node));
+        let pids = Vec::from_iter(processes.map(|child| child.identity.pid));
+        let children: Vec<_> = pids.into_iter().filter_map(|pid| self.remove_child(pid)).collect();
         children.iter().try_for_each(|child| child.send_signal(Signal::KILL))?;
         for child in children {
             waitpid(Some(child.identity.pid), WaitOptions::empty())?;
@@ -167,7 +182,7 @@ impl Children {
             // Other threads run programs such as `tc`, and wait for those themselves.
             let options = WaitOptions::NOHANG | WaitOptions::from_bits_retain(nix::libc::__WNOTHREAD as u32);
             while let Ok(Some((pid, status))) = wait(options) {
-                let child = self.nodes_by_pid.get(&pid).copied().and_then(|node| self.remove_child(node));
+                let child = self.remove_child(pid);
                 activity.exits.extend(child.map(|child| (child, ExitStatus::from_raw(status.as_raw()))));
             }
         }
@@ -179,17 +194,22 @@ impl Children {
         Ok(activity)
     }
 
-    fn remove_child(&mut self, node: NodeIndex) -> Option<Child> {
-        let child = self.running.remove(&node)?;
-        self.nodes_by_pid.remove(&child.identity.pid);
-        self.table.lock().remove(&node);
-        Some(child)
+    fn remove_child(&mut self, pid: Pid) -> Option<Child> {
+        let node = self.nodes_by_pid.remove(&pid)?;
+        let child = match self.predecessors.get(&node).is_some_and(|child| child.identity.pid == pid) {
+            true => self.predecessors.remove(&node),
+            false => self.running.remove(&node),
+        };
+        let mut table = self.table.lock();
+        table.remove(&node);
+        table.extend(self.list_processes(node).map(|remaining| (node, remaining.identity)));
+        child
     }
 }
 
 impl Drop for Children {
     fn drop(&mut self) {
-        let nodes: Vec<_> = self.running.keys().copied().collect();
+        let nodes: Vec<_> = self.running.keys().chain(self.predecessors.keys()).copied().unique().collect();
         if let Err(error) = self.kill_children(&nodes) {
             eprintln!("error: cannot stop the nodes: {error:#}");
         }

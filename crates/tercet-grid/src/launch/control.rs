@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{fault::Cause, plan::NodeIndex};
+use crate::{fault::Cause, plan::NodeIndex, workload::RestartMode};
 
 /// A message from the launcher to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,8 +16,8 @@ pub(super) enum Command {
     Connect,
     /// The run starts, or started, when `CLOCK_MONOTONIC` reads `origin_ns`.
     Start { origin_ns: i64 },
-    /// A rolling restart has reached the node. It is killed unless it has ended by the time of the restart.
-    Restart,
+    /// A rolling restart has reached the node.
+    Restart { mode: RestartMode, grace_period: Duration },
     /// The drain is over.
     Stop,
 }
@@ -33,6 +33,8 @@ pub(super) struct Notification {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum NodeEvent {
     Reached(Phase),
+    /// The process, which is not the node's first, answers calls.
+    Serving,
     /// The process is about to kill itself.
     Crashing {
         cause: Cause,

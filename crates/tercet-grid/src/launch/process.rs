@@ -24,7 +24,7 @@ use super::{
 use crate::{
     fault::Cause,
     plan::{NodeIndex, Plan, Role},
-    workload::Trigger,
+    workload::{RestartMode, Trigger},
 };
 
 /// From this many nodes on one machine, workers get a lower priority. A busy machine would otherwise give a hot shard
@@ -45,13 +45,13 @@ pub struct NodeArguments {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum StopReason {
     EndOfRun,
-    RollingRestart,
+    RollingRestart { mode: RestartMode, grace_period: Duration },
 }
 
 /// The identity of this process, and its channel to the launcher.
 ///
 /// A node binds `address`, awaits [`Self::wait_for_peers`], connects, awaits [`Self::wait_for_start`], does its work and
-/// awaits [`Self::finish`]. Standard input and output are the channel, so a node must not use them.
+/// awaits [`Self::finish`]. A restarted one binds after those waits. Standard input and output are the channel, so a node must not use them.
 pub struct NodeProcess {
     pub plan: Arc<Plan>,
     pub index: NodeIndex,
@@ -121,6 +121,11 @@ impl NodeProcess {
         }
     }
 
+    /// Reports that this process, which has replaced an earlier one, answers calls.
+    pub fn report_serving(&self) {
+        self.notify_launcher(NodeEvent::Serving);
+    }
+
     /// Reports that this node's work is over, and waits until it may exit.
     pub async fn finish(&self) -> StopReason {
         self.notify_launcher(NodeEvent::Reached(Phase::Finished));
@@ -185,7 +190,9 @@ impl NodeProcess {
         let command = self.read_command().await.unwrap_or_else(|error| self.exit_without_launcher(&error));
         match command {
             Command::Stop => _ = self.stop_reason.set(StopReason::EndOfRun),
-            Command::Restart => _ = self.stop_reason.set(StopReason::RollingRestart),
+            Command::Restart { mode, grace_period } => {
+                _ = self.stop_reason.set(StopReason::RollingRestart { mode, grace_period })
+            }
             Command::Connect | Command::Start { .. } => {}
         }
         command

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use anyhow::{Context, Result};
 use tercet::{Config, Node, Statistics};
 
-use crate::{harness::driver::Driver, measure::Gauges, plan::Role};
+use crate::{harness::driver::Driver, measure::Gauges};
 
 static NODE: OnceLock<Node> = OnceLock::new();
 
@@ -14,12 +14,16 @@ pub async fn start_node(driver: &'static Driver) -> Result<()> {
     let (plan, address) = (&process.plan, process.address);
     let config = plan.workload.override_config(Config::default())?;
     let mut builder = Node::builder().key(plan.get_key(process.index)).listen(address).config(config);
-    if driver.role() == Role::Shard {
-        builder = super::shard::configure_persistence(driver, builder)?;
-    }
+    builder = super::shard::configure_persistence(driver, builder)?;
     let node = super::monitoring::start_node(builder, process).await;
     let node = node.with_context(|| format!("cannot start {} on {address}", process.name))?;
-    NODE.set(node).ok().context("this process already has a node")
+    register_node(&node);
+    Ok(())
+}
+
+/// A successor's loader can run before `start` has returned.
+pub fn register_node(node: &Node) {
+    NODE.get_or_init(|| node.clone());
 }
 
 pub fn get_node() -> &'static Node {

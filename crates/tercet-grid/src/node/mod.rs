@@ -26,6 +26,7 @@ mod worker;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::FutureExt;
 use tercet::PeerStatistics;
 
 use self::{instance::get_node, interface::ServiceRef, scheduler::Scheduler};
@@ -35,6 +36,7 @@ use crate::{
     layout::HISTORY_DIRECTORY,
     measure::{Class, Gauges},
     plan::NodeIndex,
+    workload::RestartMode,
 };
 
 pub struct Tercet {
@@ -87,9 +89,15 @@ impl System for Tercet {
     }
 
     async fn stop(&self, reason: StopReason) {
-        if reason == StopReason::RollingRestart {
-            get_node().drain().await;
-        }
-        get_node().shutdown().await;
+        let (node, StopReason::RollingRestart { mode, grace_period }) = (get_node(), reason) else {
+            return get_node().shutdown().await;
+        };
+        let session_count = node.statistics().session_count;
+        let report = match mode {
+            RestartMode::Drain => return node.drain().then(|()| node.shutdown()).await,
+            RestartMode::Restart => node.shutdown_for_restart(grace_period).await,
+            RestartMode::TakeOver => node.shutdown_for_successor(grace_period).await,
+        };
+        self.driver.log(format_args!("stopped with {session_count} sessions: {report:?}"));
     }
 }

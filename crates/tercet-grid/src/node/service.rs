@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
+use tercet::{Node, ObjectKey};
 use tercet_check::{NodeName, ObjectId};
 
 use super::{
@@ -20,11 +21,20 @@ use crate::{
 };
 
 /// Publishes this node's service, and returns a local reference to it.
+///
+/// A shard's service is persistent if all its objects are. Otherwise its end tells schedulers to fetch new references.
 pub fn publish_service(driver: &'static Driver) -> Result<ServiceRef> {
-    let worker = (driver.role() == Role::Worker).then(|| Worker::start(driver)).transpose()?;
-    let service = ServiceRef::new(get_node(), NodeService { driver, objects: SharedObjects::default(), worker });
+    let mut service = create_service(driver, get_node())?;
+    if driver.role() == Role::Shard && driver.workload().jobs.persistent_object_share == 1.0 {
+        service = get_node().host_persistent(ObjectKey::new(SERVICE_NAME)?, service)?;
+    }
     get_node().publish(SERVICE_NAME, &service)?;
     Ok(service)
+}
+
+pub fn create_service(driver: &'static Driver, node: &Node) -> Result<ServiceRef> {
+    let worker = (driver.role() == Role::Worker).then(|| Worker::start(driver)).transpose()?;
+    Ok(ServiceRef::new(node, NodeService { driver, objects: SharedObjects::default(), worker }))
 }
 
 struct NodeService {

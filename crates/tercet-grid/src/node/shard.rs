@@ -1,16 +1,17 @@
 //! The objects that a shard hosts.
 
-use std::{collections::HashMap, sync::OnceLock};
+use std::{collections::HashMap, sync::LazyLock};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parking_lot::Mutex;
-use tercet::{ByteStream, Node, NodeBuilder, ObjectKey, ReferenceError};
+use tercet::{ByteStream, Node, NodeBuilder, ObjectKey, Reference, ReferenceError, Remote};
 use tercet_check::{NodeName, ObjectId};
 
 use super::{
     blob::find_blob,
-    instance::get_node,
-    interface::{Download, Object, ObjectRef},
+    instance::{get_node, register_node},
+    interface::{Download, Object, ObjectRef, SERVICE_NAME},
+    service::create_service,
 };
 use crate::{
     harness::{
@@ -19,22 +20,28 @@ use crate::{
         message::{ObjectDescriptor, Reply, Request, TransferOutcome},
         object::{HostedObject, describe_shared_object, is_persistent},
         remainder::Remainder,
-        store::Store,
+        store::{PreloadedStore, Store},
     },
     layout::STATE_DIRECTORY,
+    plan::Role,
 };
 
-static STORE: OnceLock<Store> = OnceLock::new();
+static PRELOADED_STORE: Mutex<Option<PreloadedStore>> = Mutex::new(None);
+/// Its first use follows the start of the node, and therefore the last write of a predecessor.
+static STORE: LazyLock<Store> = LazyLock::new(|| {
+    let store = PRELOADED_STORE.lock().take().expect("`configure_persistence` has opened the store of a shard");
+    store.finish_loading().expect("the store's logs are intact")
+});
 
-/// Opens this shard's store, and gives `builder` a state directory and a loader, if the workload needs them.
+/// Opens a shard's store, and gives `builder` a state directory and a loader, if the workload needs them.
 pub fn configure_persistence(driver: &'static Driver, builder: NodeBuilder) -> Result<NodeBuilder> {
     let directory = driver.process.directory.join(STATE_DIRECTORY).join(driver.index().to_string());
-    let has_persistent_objects = driver.workload().jobs.persistent_object_share > 0.0;
-    if has_persistent_objects || driver.workload().artifacts.resumable {
-        let store = Store::open(&directory, driver.process.generation)?;
-        STORE.set(store).ok().context("this process already has a store")?;
+    let is_shard = driver.role() == Role::Shard;
+    let has_persistent_objects = is_shard && driver.workload().jobs.persistent_object_share > 0.0;
+    if has_persistent_objects || (is_shard && driver.workload().artifacts.resumable) {
+        *PRELOADED_STORE.lock() = Some(PreloadedStore::open(&directory, driver.process.generation)?);
     }
-    Ok(match has_persistent_objects {
+    Ok(match has_persistent_objects || driver.plan().has_planned_restart(driver.index()) {
         true => builder
             .state_directory(directory.join("node"))
             .object_loader(move |node, key| load_object(driver, node, key)),
@@ -65,18 +72,22 @@ pub fn host_fresh_object(driver: &'static Driver, id: ObjectId) -> Result<Object
     if !is_persistent(driver, id) {
         return Ok(create_instance(driver, get_node(), descriptor, None));
     }
-    get_store().store_execution_count(id, 0);
-    get_node().host_persistent(create_key(descriptor), create_instance(driver, get_node(), descriptor, STORE.get()))
+    STORE.store_execution_count(id, 0);
+    get_node().host_persistent(create_key(descriptor), create_instance(driver, get_node(), descriptor, Some(&STORE)))
 }
 
 /// A long-lived object always exists, and a fresh one if the store has it.
-async fn load_object(driver: &'static Driver, node: Node, key: ObjectKey) -> Result<Option<ObjectRef>> {
+async fn load_object(driver: &'static Driver, node: Node, key: ObjectKey) -> Result<Option<Reference>> {
+    register_node(&node);
+    if key.as_bytes() == SERVICE_NAME.as_bytes() {
+        return Ok(Some(create_service(driver, &node)?.as_reference().clone()));
+    }
     let descriptor: ObjectDescriptor = postcard::from_bytes(key.as_bytes())?;
     if descriptor.is_fresh {
         driver.wait_for_start().await;
     }
-    let exists = !descriptor.is_fresh || get_store().get_execution_count(descriptor.id).is_some();
-    Ok(exists.then(|| create_instance(driver, &node, descriptor, STORE.get())))
+    let exists = !descriptor.is_fresh || STORE.get_execution_count(descriptor.id).is_some();
+    Ok(exists.then(|| create_instance(driver, &node, descriptor, Some(&STORE)).as_reference().clone()))
 }
 
 fn create_instance(
@@ -92,10 +103,6 @@ fn create_instance(
 fn create_key(descriptor: ObjectDescriptor) -> ObjectKey {
     let bytes = postcard::to_vec(&descriptor).expect("a descriptor has only integers");
     ObjectKey::new(bytes).expect("a descriptor has 3 to 16 bytes")
-}
-
-fn get_store() -> &'static Store {
-    STORE.get().expect("`configure_persistence` has opened the store, since the workload uses it")
 }
 
 impl Object for HostedObject {
@@ -127,11 +134,11 @@ impl Object for HostedObject {
         let outcome = match remainder {
             None => Verifier::new(Artifact::from_request(&request)).read_stream(stream).await,
             // The artifact would have a gap.
-            Some(Remainder { artifact, offset }) if offset > get_store().get_upload_offset(artifact) => {
+            Some(Remainder { artifact, offset }) if offset > STORE.get_upload_offset(artifact) => {
                 TransferOutcome::Corrupt
             }
             Some(remainder) => {
-                let store_offset = |offset| get_store().store_upload_offset(remainder.artifact, offset);
+                let store_offset = |offset| STORE.store_upload_offset(remainder.artifact, offset);
                 Box::pin(remainder.read_stream(stream, store_offset)).await
             }
         };
@@ -139,6 +146,6 @@ impl Object for HostedObject {
     }
 
     async fn get_upload_offset(&self, request: Request, artifact: Artifact) -> (Reply, u64) {
-        (self.execute_request(&request, 0), get_store().get_upload_offset(artifact))
+        (self.execute_request(&request, 0), STORE.get_upload_offset(artifact))
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 
 use super::{AddressChange, NodeIndex, Plan, Role};
-use crate::workload::{Fault, FaultKind, Probe, ProbeKind, Stampede, Target, count_share};
+use crate::workload::{Fault, FaultKind, Probe, ProbeKind, RestartMode, Stampede, Target, count_share};
 
 /// Workers that call a stampeded shard throughout the run.
 const RESIDENT_COUNT: usize = 50;
@@ -115,6 +115,12 @@ impl Plan {
         }
     }
 
+    /// Returns whether a planned restart needs `node` to have a state directory.
+    pub fn has_planned_restart(&self, node: NodeIndex) -> bool {
+        let is_planned = |fault: &PlannedFault| fault.spec.mode.is_some_and(|mode| mode != RestartMode::Drain);
+        self.faults.iter().any(|fault| is_planned(fault) && fault.targets.contains(&node))
+    }
+
     pub(super) fn add_faults(&mut self) -> Result<()> {
         let mut specs: Vec<_> = self.workload.faults.clone().into_iter().zip(0..).collect();
         specs.sort_by(|(left, _), (right, _)| left.at_s.total_cmp(&right.at_s));
@@ -130,6 +136,8 @@ impl Plan {
         let start = self.workload.to_run_time(spec.at_s);
         let end = start + Duration::from_secs_f64(spec.length_s);
         if spec.kind == FaultKind::RollingRestart {
+            // These are the earliest ends. The target's launcher logs when the successor really served.
+            let end = if spec.mode == Some(RestartMode::TakeOver) { start } else { end };
             for (&target, position) in targets.iter().zip(0..) {
                 let delay = Duration::from_secs_f64(spec.every_s.unwrap_or_default()) * position;
                 let (start, end) = (start + delay, end + delay);

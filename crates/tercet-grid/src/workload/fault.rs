@@ -25,6 +25,7 @@ pub struct Fault {
     #[serde(default)]
     pub external: bool,
     pub every_s: Option<f64>,
+    pub mode: Option<RestartMode>,
     pub trigger: Option<Trigger>,
     pub offset_s: Option<Distribution>,
     /// Affects only packets from the target to the peer.
@@ -45,7 +46,7 @@ pub enum FaultKind {
     KillRestart,
     /// As `KillRestart`, but peers receive no close and no ICMP error.
     PowerLoss,
-    /// `KillRestart` of one target each `every_s`.
+    /// A restart of one target each `every_s`, as `mode` says.
     RollingRestart,
     /// `KillRestart`, after which each target keeps another target's address.
     SwapAddresses,
@@ -73,6 +74,19 @@ impl FaultKind {
         use FaultKind::*;
         matches!(self, PowerLoss | Cut | Delay | Lossy | ResetConnections | DropIdleFlows)
     }
+}
+
+/// How `rolling_restart` replaces a process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RestartMode {
+    /// It drains and shuts down. After `length_s` it is killed if it still runs, and the next one starts.
+    #[default]
+    Drain,
+    /// It shuts down for a restart, and the next one starts `length_s` after its exit. That is also the grace period.
+    Restart,
+    /// The next one starts first, and takes the node over after a grace period of `length_s`.
+    TakeOver,
 }
 
 /// The moment at which `kill_giver` kills.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use baseline::Baseline;
 pub use distribution::{Distribution, Zipf};
-pub use fault::{Fault, FaultKind, Target, Trigger};
+pub use fault::{Fault, FaultKind, RestartMode, Target, Trigger};
 pub use limit::{Limit, LimitKind, get_limit_kind};
 pub use link::Link;
 

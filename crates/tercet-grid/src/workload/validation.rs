@@ -143,8 +143,9 @@ fn check_fault_keys(fault: &Fault) -> Result<()> {
     use FaultKind::*;
     let kind = fault.kind;
     // The key, whether it is present, the kinds that need it, and further kinds that accept it.
-    let keys: [(&str, bool, &[FaultKind], &[FaultKind]); 7] = [
+    let keys: [(&str, bool, &[FaultKind], &[FaultKind]); 8] = [
         ("`every_s`", fault.every_s.is_some(), &[RollingRestart], &[ResetConnections]),
+        ("`mode`", fault.mode.is_some(), &[], &[RollingRestart]),
         ("`trigger`", fault.trigger.is_some(), &[KillGiver], &[]),
         ("`offset_s`", fault.offset_s.is_some(), &[ClockStep], &[]),
         ("`one_way`", fault.one_way, &[], &[Cut, Delay, Lossy]),

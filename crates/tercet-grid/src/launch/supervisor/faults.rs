@@ -16,8 +16,11 @@ use crate::{
     fault::{Cause, FaultRecord, read_fault_log},
     launch::{control::Command, read_samples},
     plan::NodeIndex,
-    workload::FaultKind,
+    workload::{FaultKind, RestartMode},
 };
+
+/// A planned restart waits until the node's previous one has ended.
+const RESTART_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Actions by run time, earliest first.
 pub(super) type Timers = BinaryHeap<Reverse<(Duration, Action)>>;
@@ -39,6 +42,10 @@ pub(super) struct NodeState {
     down_until: Option<Duration>,
     /// The process was told to drain for a rolling restart, and has not crashed on purpose since.
     pub is_draining: bool,
+    /// The fault whose planned restart is under way, from its signal until the successor serves.
+    planned_restart: Option<usize>,
+    /// The time from the exit of this process until the start of the next.
+    restart_delay: Option<Duration>,
     paused_until: Duration,
 }
 
@@ -138,12 +145,7 @@ impl Supervisor<'_> {
                 self.kill_nodes(&local_targets, fault.end)
             }
             FaultKind::RollingRestart => {
-                self.schedule_restarts(&local_targets, fault.end);
-                for child in local_targets.iter().filter_map(|node| self.children.running.get(node)) {
-                    self.nodes.entry(child.identity.node).or_default().is_draining = true;
-                    child.send_command(Command::Restart);
-                }
-                Ok(())
+                local_targets.into_iter().try_for_each(|node| self.start_rolling_restart(index, node, time))
             }
             FaultKind::Pause => local_targets.into_iter().try_for_each(|node| self.pause_node(node, fault.end)),
             // The targets inject these into themselves.
@@ -154,6 +156,40 @@ impl Supervisor<'_> {
             | FaultKind::ResetConnections
             | FaultKind::DropIdleFlows => Ok(()),
         }
+    }
+
+    fn start_rolling_restart(&mut self, index: usize, node: NodeIndex, time: Duration) -> Result<()> {
+        let fault = &self.plan.faults[index];
+        let (mode, length) = (fault.spec.mode.unwrap_or_default(), Duration::from_secs_f64(fault.spec.length_s));
+        if mode == RestartMode::Drain {
+            self.schedule_restarts(&[node], fault.end);
+        } else if self.nodes[&node].planned_restart.is_some() || self.children.has_predecessor(node) {
+            self.timers.push(Reverse((time + RESTART_RETRY_DELAY, Action::StartFault(index))));
+            return Ok(());
+        }
+        let Some(child) = self.children.running.get(&node) else { return Ok(()) };
+        child.send_command(Command::Restart { mode, grace_period: length });
+        let state = self.nodes.entry(node).or_default();
+        state.is_draining = mode != RestartMode::TakeOver;
+        state.restart_delay = (mode == RestartMode::Restart).then_some(length);
+        if mode != RestartMode::Drain {
+            state.planned_restart = Some(index);
+        }
+        if mode == RestartMode::TakeOver { self.spawn_node(node, time) } else { Ok(()) }
+    }
+
+    /// Schedules the successor of a process that has exited for a restart.
+    pub(super) fn schedule_successor(&mut self, node: NodeIndex) {
+        if let Some(delay) = self.nodes.entry(node).or_default().restart_delay.take() {
+            self.schedule_restarts(&[node], self.get_time() + delay);
+        }
+    }
+
+    /// Logs the whole period of a planned restart, whose successor now serves.
+    pub(super) fn end_planned_restart(&mut self, node: NodeIndex) -> Result<()> {
+        let Some(index) = self.nodes.entry(node).or_default().planned_restart.take() else { return Ok(()) };
+        let period = self.plan.faults[index].start..self.get_time();
+        self.log_fault(Cause::Fault(index), FaultKind::RollingRestart, vec![node], period)
     }
 
     fn end_network_fault(&mut self, index: usize) -> Result<()> {
@@ -185,7 +221,7 @@ impl Supervisor<'_> {
     pub(super) fn spawn_node(&mut self, node: NodeIndex, time: Duration) -> Result<()> {
         let state = self.nodes.entry(node).or_default();
         let generation = state.next_generation;
-        *state = NodeState::new(generation + 1);
+        *state = NodeState { planned_restart: state.planned_restart, ..NodeState::new(generation + 1) };
         if generation > self.record.max_generation {
             // Saved first, so that no name is used twice even if this process's files are lost.
             self.record.max_generation = generation;
@@ -210,8 +246,9 @@ impl Supervisor<'_> {
     /// Kills a process that is still draining, and starts the next one.
     fn restart_node(&mut self, node: NodeIndex, time: Duration) -> Result<()> {
         self.children.kill_children(&[node])?;
-        // After the scored period a new process would have no work.
-        if time < self.plan.workload.get_scored_range().end { self.spawn_node(node, time) } else { Ok(()) }
+        // After the scored period a new process would have no work, except for the calls that a planned restart has withheld.
+        let has_work = time < self.plan.workload.get_scored_range().end || self.nodes[&node].planned_restart.is_some();
+        if has_work { self.spawn_node(node, time) } else { Ok(()) }
     }
 
     fn pause_node(&mut self, node: NodeIndex, resume_time: Duration) -> Result<()> {
@@ -222,7 +259,7 @@ impl Supervisor<'_> {
     }
 
     fn signal_node(&self, node: NodeIndex, signal: Signal) -> Result<()> {
-        Ok(self.children.running.get(&node).map_or(Ok(()), |child| child.send_signal(signal))?)
+        Ok(self.children.list_processes(node).try_for_each(|child| child.send_signal(signal))?)
     }
 
     pub(super) fn log_fault(

@@ -239,6 +239,7 @@ impl<'a> Supervisor<'a> {
             NodeEvent::Crashing { cause, time, restart_delay } => {
                 self.handle_crash(node, cause, time..time + restart_delay)
             }
+            NodeEvent::Serving => self.end_planned_restart(node),
             NodeEvent::Pausing { length } => self.handle_pause_request(node, length),
             NodeEvent::Reached(phase) => {
                 self.handle_progress(node, phase);
@@ -261,10 +262,15 @@ impl<'a> Supervisor<'a> {
         let (node, generation) = (child.identity.node, child.identity.generation);
         let is_expected = match &self.nodes[&node] {
             state if state.is_draining => status.success(),
+            // Its successor has taken over.
+            _ if self.children.running.contains_key(&node) && status.code().is_some() => status.success(),
             state if !state.is_current(generation) => true,
             _ => status.success() && self.get_time() >= self.plan.workload.get_scored_range().end,
         };
         if is_expected {
+            if self.nodes[&node].is_current(generation) {
+                self.schedule_successor(node);
+            }
             return Ok(());
         }
         let description = format!("{} ended with {status}", self.plan.format_node_name(node, generation));
