@@ -9,14 +9,14 @@ use std::time::Duration;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use pyo3::types::PyTuple;
-use tercet::{Address, Config, ConfigError, Node, NodeBuilder, NodeId, ReferenceError, StartError, Uri};
+use tercet::{Address, Config, ConfigError, Node, NodeBuilder, NodeId, ReferenceError, RestartReport, StartError, Uri};
 use tercet_blob::Blobs;
 use tercet_proto::redact_secrets;
 use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::blob::{BlobConfig, BlobFetch, host_blob};
-use crate::error::{Error, to_value_error};
+use crate::error::{Error, parse_seconds, to_value_error};
 use crate::exit::{call_python, collect_elements, extract_path, is_exiting};
 use crate::fork::ProcessLocal;
 use crate::loading::{LoadQueue, parse_object_key};
@@ -74,7 +74,8 @@ impl NativeNode {
         if let Some(name) = name {
             builder = builder.name(name);
         }
-        let [allowed_peers, trusted_givers] = [allowed_peers, trusted_givers].map(|ids| ids.map(parse_node_ids).transpose());
+        let [allowed_peers, trusted_givers] =
+            [allowed_peers, trusted_givers].map(|ids| ids.map(parse_node_ids).transpose());
         let peer_sets = PeerSets::new(allowed_peers?, trusted_givers?).map(Arc::new);
         if let Some(sets) = peer_sets.clone() {
             builder = builder.introduction_filter(move |introduction| sets.allows(introduction));
@@ -216,6 +217,26 @@ impl NativeNode {
         })?)
     }
 
+    fn wait_for_successor(&self) -> PyResult<Operation> {
+        let node = self.inner.get()?.clone();
+        spawn_cancellable(async move {
+            tokio::select! {
+                () = node.wait_for_successor() => Ok(true),
+                () = node.wait_until_stopped() => Ok(false),
+            }
+        })
+    }
+
+    fn shutdown_for_restart(&self, grace_period: f64, awaits_successor: bool) -> PyResult<Operation> {
+        let (node, grace_period) = (self.inner.get()?.clone(), parse_seconds("grace_period", grace_period)?);
+        spawn_cancellable(async move {
+            Ok(convert_restart_report(match awaits_successor {
+                true => node.shutdown_for_successor(grace_period).await,
+                false => node.shutdown_for_restart(grace_period).await,
+            }))
+        })
+    }
+
     /// The first thread that gets the operation's result calls `on_completion`.
     fn shutdown(&self, timeout: Option<Duration>, on_completion: Py<PyAny>) -> PyResult<Operation> {
         if self.inner.is_inherited() {
@@ -250,6 +271,31 @@ fn wait_for_start(py: Python<'_>, builder: NodeBuilder) -> PyResult<Result<Node,
     });
     start?.wait(py)?;
     Ok(receiver.try_recv().expect("the start has ended while `receiver` existed"))
+}
+
+/// Drops `future` when a wait for it is cancelled. A later wait then returns None.
+fn spawn_cancellable<T>(future: impl Future<Output = Result<T, Error>> + Send + 'static) -> PyResult<Operation>
+where
+    T: for<'py> IntoPyObject<'py> + Send + 'static,
+{
+    let cancellation = CancellationToken::new();
+    let future = cancellation.clone().run_until_cancelled_owned(future);
+    Ok(Operation::spawn(async move { future.await.transpose() })?.on_cancellation(move || cancellation.cancel()))
+}
+
+fn convert_restart_report(report: RestartReport) -> ReceivedValue {
+    ReceivedValue::from_data(&serde_json::json!({
+        "is_handed_over": report.is_handed_over,
+        "interrupted": {
+            "incoming_call_count": report.interrupted.incoming_call_count,
+            "outgoing_call_count": report.interrupted.outgoing_call_count,
+            "stream_count": report.interrupted.stream_count,
+            "unacknowledged_session_count": report.interrupted.unacknowledged_session_count,
+        },
+        "suspension_duration": report.suspension_duration.as_secs_f64(),
+        "stop_duration": report.stop_duration.as_secs_f64(),
+        "start_duration": report.start_duration.as_secs_f64(),
+    }))
 }
 
 /// Converts to the result of its function.

@@ -23,6 +23,8 @@ impl PeerSets {
     /// A trusted giver is itself allowed, since it could otherwise make no gift.
     pub fn allows(&self, Introduction { peer, giver, .. }: Introduction) -> bool {
         let givers = self.trusted_givers.read();
-        self.allowed_peers.read().contains(&peer) || givers.contains(&peer) || giver.is_some_and(|id| givers.contains(&id))
+        self.allowed_peers.read().contains(&peer)
+            || givers.contains(&peer)
+            || giver.is_some_and(|id| givers.contains(&id))
     }
 }

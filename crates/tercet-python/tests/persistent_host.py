@@ -1,6 +1,8 @@
 """A host whose counters are files. Usage: persistent_host.py DIRECTORY ADDRESS {async,blocking}."""
 
 import asyncio
+import os
+import signal
 import sys
 import time
 from pathlib import Path
@@ -52,7 +54,13 @@ async def main():
     loader = load_counter_async if loader_kind == "async" else load_counter
     async with tercet.Node(address, key=key, state_directory=directory / "tercet", object_loader=loader) as node:
         print(node.addresses[0], node.publish("store", node.host(Store(node))), flush=True)
-        await asyncio.to_thread(sys.stdin.read)
+        asyncio.get_running_loop().add_reader(sys.stdin, os._exit, 1)
+        termination = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, termination.set)
+        takeover = asyncio.create_task(node.shutdown_for_successor(1))
+        await asyncio.wait([takeover, asyncio.create_task(termination.wait())], return_when=asyncio.FIRST_COMPLETED)
+        report = takeover.result() if takeover.done() else await node.shutdown_for_restart(1)
+        print(report["is_handed_over"], sum(report["interrupted"].values()), flush=True)
 
 
 asyncio.run(main())

@@ -72,6 +72,48 @@ async def test_gift_survives_a_kill_of_its_host_without_its_giver(process, clien
     assert (gift.reference_state, gift.object_id) == ("healthy", object_id)
 
 
+@pytest.mark.parametrize("takes_over", [True, False])
+async def test_planned_restarts_fail_no_call(process, store, takes_over):
+    counter, total = await store.create(key="counter"), 0
+
+    def replace_process():
+        predecessor = process.process
+        if takes_over:
+            process.start()
+        else:
+            predecessor.terminate()
+        with predecessor:
+            assert (predecessor.stdout.read(), predecessor.wait()) == (f"{takes_over} 0\n", 0)
+        if not takes_over:
+            process.start()
+
+    for _ in range(2):
+        replacement = asyncio.create_task(asyncio.to_thread(replace_process))
+        while not replacement.done():
+            calls = [counter.add(amount=1, delay=0.002) for _ in range(4)]
+            assert [await call for call in calls] == [total + 1, total + 2, total + 3, total + 4]
+            total += 4
+        await replacement
+    assert await counter.add(amount=1) == total + 1
+
+
+async def test_cancelled_wait_for_a_successor_hands_nothing_over(tmp_path):
+    options = {"key": tercet.NodeKey.load_or_generate(tmp_path / "key"), "state_directory": tmp_path / "tercet"}
+    async with tercet.Node("127.0.0.1:0", **options) as node:
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(node.shutdown_for_successor(0), 0.01)
+        with pytest.raises(BlockingIOError, match="does not hand the node over"):
+            tercet.Node("127.0.0.1:0", config={"shutdown_timeout": "100ms"}, **options)
+        with pytest.raises(ValueError, match="grace_period"):
+            node.shutdown_for_restart(-1)
+        start = asyncio.create_task(asyncio.to_thread(tercet.Node, "127.0.0.1:0", **options))
+        assert await node.wait_for_successor()
+        assert (await node.shutdown_for_restart(0))["is_handed_over"]
+        assert not await node.wait_for_successor()
+    async with await start as successor:
+        assert successor.addresses == node.addresses
+
+
 async def test_revocation_and_eviction_survive_a_restart(process, store):
     counter = await store.create(key="counter")
     revocable, revoker = counter.revocable()

@@ -36,8 +36,8 @@ class Node:
         allowed_peers: IDs of the only nodes with which this one has sessions, whichever dials. Default: any node.
         trusted_givers: IDs of further allowed nodes, whose gifts also admit the nodes that they introduce.
         blob_config: The node's location, upload limit and other settings for blobs.
-        state_directory: Lets the node host persistent objects. It needs a stored `key`. The constructor blocks while
-            another node has locked the directory, and raises `OSError` if it stays locked or cannot be used.
+        state_directory: Lets the node host persistent objects. It needs a stored `key`. The constructor asks a
+            running owner for the node, and raises `OSError` if the directory stays locked or cannot be used.
         object_loader: A function of the node and a key, which returns a new instance of that persistent object, or None
             if it no longer exists. An `async def` function runs on the current event loop, and any other in a thread.
     """
@@ -208,6 +208,27 @@ class Node:
     def shutdown(self) -> Operation[None]:
         """Refuses new calls, waits for those in progress, and releases every reference and object."""
         return self._start_shutdown(None)
+
+    def shutdown_for_restart(self, grace_period: float) -> Operation[dict[str, Any]]:
+        """Stops the node so that its next process can continue it, without a failed call to a persistent object.
+
+        The node first serves for up to `grace_period` seconds, until its open streams have ended. Its sockets pass to
+        a process that waits in `Node(...)`, or else to systemd. `shutdown` or the end of the `with` statement must
+        follow. The result has "is_handed_over", the counts of "interrupted" work, and the parts of the pause.
+        """
+        return self._node.shutdown_for_restart(grace_period, False)
+
+    def shutdown_for_successor(self, grace_period: float) -> Operation[dict[str, Any]]:
+        """Waits until another process asks for the node, and then acts like `shutdown_for_restart`.
+
+        If that process fails before the grace period ends, the node keeps serving. The operation also completes if the
+        node stops for another reason. Cancelling a wait cancels a restart that is still in its grace period.
+        """
+        return self._node.shutdown_for_restart(grace_period, True)
+
+    def wait_for_successor(self) -> Operation[bool]:
+        """Returns True once another process has asked for the node, or False once the node has stopped."""
+        return self._node.wait_for_successor()
 
     def _start_shutdown(self, timeout: timedelta | None) -> Operation[None]:
         if self._dispatcher:
