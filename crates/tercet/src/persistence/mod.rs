@@ -161,7 +161,7 @@ impl Persistence {
                 .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         log_task::advance_wall_clock(runtime, &state);
         let log_status = watch::Sender::<LogStatus>::default();
-        if !handover.as_ref().is_some_and(|handover| handover.inheritance.continue_generation(&state)) {
+        if !handover.as_ref().is_some_and(|handover| handover.continue_generation(&state)) {
             files.replace(state.poll_write(runtime.now()).expect("a start replaces the file").bytes).await?;
             log_status.send_modify(|status| status.has_written = true);
         }

@@ -188,7 +188,7 @@ impl Restart {
         let descriptors = std::mem::take(&mut *persistence.successors.descriptors.lock());
         if let Some(record) = record.filter(|_| has_recipient) {
             let is_durable = persistence.log_status.borrow().has_written;
-            let message = Message::Handover(Inheritance::new(&record, &persistence.state, is_durable));
+            let message = Message::Handover(Inheritance::new(&record, is_durable));
             let result = match &mut self.successor {
                 Some(successor) => timeout(SUCCESSOR_TIMEOUT, successor.send(&message, &descriptors))
                     .await

@@ -109,15 +109,14 @@ impl StoredState {
         Contents::decode_file(file, &[], usize::MAX).map(drop)
     }
 
-    /// Returns a fingerprint of the key and the state ID, and this generation. Each start advances that by one or two.
-    pub fn get_generation(&self) -> ([u8; 8], u64) {
-        (self.keys.fingerprint, lock(&self.log).contents.generation)
-    }
-
-    /// Uses the generation that the file has reserved, so that the node can read packets before its first write. Only the one
-    /// process to which the file's writer has handed the node over may call this, once, right after [`Self::open`].
-    pub fn use_reserved_generation(&self) {
-        lock(&self.log).contents.generation -= 1;
+    /// Uses the generation that the file has reserved, if the process of `record` has written it, and returns whether it did.
+    /// The node can then read packets before its first write, provided that the file is durable. Call it right after
+    /// [`Self::open`]. No other process may have received `record`.
+    pub fn use_reserved_generation(&self, record: &HandoverRecord) -> bool {
+        let expected = record.origin.map(|origin| Origin { generation: origin.generation.wrapping_add(2), ..origin });
+        let is_reserved = expected == Some(self.get_origin());
+        lock(&self.log).contents.generation -= u64::from(is_reserved);
+        is_reserved
     }
 
     /// Reports the time since the Unix epoch at `now`, and removes the expired entries. A step backwards is ignored.

@@ -22,8 +22,9 @@ impl Cluster {
     }
 
     fn start_successor(&mut self, record: &[u8]) -> Result<(), HandoverError> {
-        self.restart_host(&Config::default());
-        self.endpoints[HOST].inherit(HandoverRecord::from_bytes(record)?)
+        let record = HandoverRecord::from_bytes(record)?;
+        self.replace_host(&Config::default(), Some(&record));
+        self.endpoints[HOST].inherit(record)
     }
 
     fn hand_over(&mut self) {

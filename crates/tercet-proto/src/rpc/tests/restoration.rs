@@ -19,7 +19,12 @@ pub(super) struct Cluster {
     start_count: u8,
 }
 
-fn open_state(file: Option<&[u8]>, config: &Config, now: Time) -> (Arc<StoredState>, Vec<u8>) {
+fn open_state(
+    file: Option<&[u8]>,
+    config: &Config,
+    now: Time,
+    record: Option<&HandoverRecord>,
+) -> (Arc<StoredState>, Vec<u8>) {
     let state = StoredState::open(
         file.map(|file| (file, &b"identity"[..])),
         &NodeKey::from_bytes([HOST as u8; 32]),
@@ -27,6 +32,7 @@ fn open_state(file: Option<&[u8]>, config: &Config, now: Time) -> (Arc<StoredSta
         Entropy::from_seed([0; 32]),
     );
     let state = Arc::new(state.unwrap());
+    record.inspect(|record| _ = state.use_reserved_generation(record));
     let mut file = Vec::new();
     state.poll_write(now).unwrap().apply_to(&mut file);
     (state, file)
@@ -39,7 +45,7 @@ impl Cluster {
     }
 
     pub fn with_configs(configs: [Config; 3]) -> (Self, ReferenceId) {
-        let (state, file) = open_state(None, &configs[HOST], Time::ZERO);
+        let (state, file) = open_state(None, &configs[HOST], Time::ZERO, None);
         let mut network = Network::with_configs(configs);
         network.endpoints[HOST].set_stored_state(state.clone());
         let mut cluster = Self { network, state, file, start_count: 0 };
@@ -55,8 +61,12 @@ impl Cluster {
     }
 
     pub fn restart_host(&mut self, config: &Config) {
+        self.replace_host(config, None);
+    }
+
+    pub fn replace_host(&mut self, config: &Config, record: Option<&HandoverRecord>) {
         self.start_count += 1;
-        (self.state, self.file) = open_state(Some(&self.file), config, self.now);
+        (self.state, self.file) = open_state(Some(&self.file), config, self.now, record);
         let (key, addresses) = (NodeKey::from_bytes([HOST as u8; 32]), vec![create_address(HOST).into()]);
         let mut endpoint =
             Endpoint::new(key, addresses, config.clone(), [100 + self.start_count; 32], self.now).unwrap();

@@ -20,7 +20,7 @@ use crate::driver::Executor;
 
 /// What a successor has received.
 pub(crate) struct Handover {
-    pub inheritance: Inheritance,
+    is_durable: bool,
     record: Option<Result<HandoverRecord, HandoverError>>,
     /// The listener and the UDP sockets, or none if the node must bind its own.
     pub descriptors: Vec<OwnedFd>,
@@ -32,33 +32,29 @@ pub(crate) struct Handover {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Inheritance {
     record: Bytes,
-    /// The predecessor's [`StoredState::get_generation`].
-    generation: ([u8; 8], u64),
     /// Whether its state file, which reserves the next generation, is durable.
     is_durable: bool,
 }
 
 impl Inheritance {
-    pub fn new(record: &HandoverRecord, state: &StoredState, is_durable: bool) -> Self {
-        Self { record: Bytes::from_owner(record.to_bytes()), generation: state.get_generation(), is_durable }
-    }
-
-    /// Uses the reserved generation, unless another process has run in between. Returns whether the node can start without a write.
-    pub fn continue_generation(&self, state: &StoredState) -> bool {
-        let (fingerprint, generation) = self.generation;
-        let is_reserved = state.get_generation() == (fingerprint, generation.wrapping_add(2));
-        if is_reserved {
-            state.use_reserved_generation();
-        }
-        is_reserved && self.is_durable
+    pub fn new(record: &HandoverRecord, is_durable: bool) -> Self {
+        Self { record: Bytes::from_owner(record.to_bytes()), is_durable }
     }
 }
 
 impl Handover {
     /// The predecessor is still closing its sessions meanwhile.
-    fn new(mut inheritance: Inheritance, descriptors: Vec<OwnedFd>, channel: Option<Channel>) -> Self {
-        let record = Some(HandoverRecord::from_bytes(&std::mem::take(&mut inheritance.record)));
-        Self { inheritance, record, descriptors, channel }
+    fn new(
+        Inheritance { record, is_durable }: Inheritance,
+        descriptors: Vec<OwnedFd>,
+        channel: Option<Channel>,
+    ) -> Self {
+        Self { is_durable, record: Some(HandoverRecord::from_bytes(&record)), descriptors, channel }
+    }
+
+    /// Returns whether the node can start without a write.
+    pub(super) fn continue_generation(&self, state: &StoredState) -> bool {
+        matches!(&self.record, Some(Ok(record)) if state.use_reserved_generation(record)) && self.is_durable
     }
 
     pub(super) fn continue_clock(&self, runtime: &mut Executor) {
