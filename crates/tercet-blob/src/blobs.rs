@@ -82,6 +82,8 @@ impl Blobs {
     }
 
     /// Hashes the first `length` bytes of `storage`, and hosts them for as long as a reference exists.
+    ///
+    /// Until it returns, it reads each byte once and in order, so `storage` can verify another digest in the same pass.
     pub async fn host_storage(&self, storage: Arc<dyn Storage>, length: u64) -> Result<BlobRef, BlobError> {
         let content = run_cancellable(move |cancellation| {
             Content::from_storage(storage, create_tree_storage(Layout::new(length)?)?, length, cancellation)

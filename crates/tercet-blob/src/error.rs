@@ -51,8 +51,8 @@ pub enum BlobError {
 }
 
 impl BlobError {
-    /// Returns whether a later connection to the host may succeed.
-    pub(crate) fn is_transient(&self) -> bool {
+    /// Returns whether another fetch may succeed once the host is reachable, possibly through a new reference.
+    pub fn is_transient(&self) -> bool {
         use RejectReason::{NotGranted, Refused, UnknownMethod};
         match self {
             Self::Call(CallError::NotExecuted(NotGranted { .. } | Refused(_) | UnknownMethod { .. })) => false,

@@ -56,6 +56,6 @@ pub use error::{BlobError, ParseError};
 pub use fetch::{Fetch, Progress};
 pub use location::Location;
 pub use partial::remove_expired_partial_files;
-pub use protocol::BlobRef;
+pub use protocol::{BlobRef, restrict_with_blobs};
 pub use storage::Storage;
 pub use traffic::BlobStatistics;

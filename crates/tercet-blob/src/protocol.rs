@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tercet::{ByteStream, Context, Metadata, NodeId, Remote};
+use tercet::{ByteStream, Context, Grant, Metadata, NodeId, Remote};
 
 use crate::{Description, Location};
 
@@ -15,6 +15,10 @@ use crate::{Description, Location};
 pub const MAX_INLINE_BYTES: u64 = 256 << 10;
 /// The most peers of one recipient, and the longest list in any message.
 pub const MAX_PEERS: usize = 40;
+
+/// The methods that a fetch calls on the blob's host.
+const FETCH_METHODS: [&str; 7] =
+    ["get_description", "open_blob", "join", "introduce", "request_offer", "read", "end_offer"];
 
 /// Immutable content, which [`Blobs::fetch`](crate::Blobs::fetch) copies.
 ///
@@ -137,6 +141,15 @@ pub struct EndedOffer {
     pub id: u64,
     /// Whether all the pieces that were read have arrived.
     pub is_delivered: bool,
+}
+
+/// Returns a clone of `reference` whose gifts allow only `methods`, and fetching the blobs that those return.
+///
+/// A returned [`BlobRef`] inherits the grant of the called reference, and [`Remote::restrict`] refuses the names of another
+/// interface. A grant names methods of all interfaces alike, so the gifts also allow a method of `R` that is named
+/// `get_description`, `open_blob`, `join`, `introduce`, `request_offer`, `read` or `end_offer`.
+pub fn restrict_with_blobs<'a, R: Remote>(reference: &R, methods: impl IntoIterator<Item = &'a str>) -> R {
+    reference.as_reference().restrict(Grant::new().methods(methods.into_iter().chain(FETCH_METHODS))).cast()
 }
 
 pub(crate) fn add_metadata<R: Remote>(reference: R, metadata: &Metadata) -> R {

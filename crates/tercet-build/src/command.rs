@@ -3,7 +3,7 @@
 use std::{
     env,
     fs::OpenOptions,
-    io::{self, Write},
+    io::{self, Seek, SeekFrom, Write},
     path::Path,
     process::{Output, Stdio},
     sync::Arc,
@@ -38,11 +38,14 @@ pub fn adopt_orphans() -> io::Result<()> {
     Ok(set_child_subreaper(Some(getpid()))?)
 }
 
-/// Opens the input file `path` with `options`, writes `content` and closes it, all while no process starts.
-pub fn write_input(path: &Path, options: &OpenOptions, content: &[u8]) -> io::Result<()> {
+/// Opens the input file `path` with `options`, writes `content` at `offset` and closes it, all while no process starts.
+pub fn write_input(path: &Path, options: &OpenOptions, offset: u64, content: &[u8]) -> io::Result<()> {
     let _guard = SPAWN_LOCK.read();
-    options.open(path)?.write_all(content)?;
-    Ok(())
+    let mut file = options.open(path)?;
+    if offset > 0 {
+        file.seek(SeekFrom::Start(offset))?;
+    }
+    file.write_all(content)
 }
 
 /// Returns once the command of `job` has exited or timed out. None of its processes is left by then.

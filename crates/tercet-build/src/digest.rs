@@ -74,7 +74,7 @@ impl fmt::Debug for Digest {
     }
 }
 
-struct Hasher {
+pub(crate) struct Hasher {
     state: HasherState,
     size: u64,
 }
@@ -85,7 +85,7 @@ enum HasherState {
 }
 
 impl Hasher {
-    fn new(function: HashFunction) -> Self {
+    pub fn new(function: HashFunction) -> Self {
         let state = match function {
             HashFunction::Blake3 => HasherState::Blake3(Box::default()),
             HashFunction::Sha256 => HasherState::Sha256(sha2::Sha256::new()),
@@ -93,7 +93,7 @@ impl Hasher {
         Self { state, size: 0 }
     }
 
-    fn update(&mut self, bytes: &[u8]) {
+    pub fn update(&mut self, bytes: &[u8]) {
         self.size += bytes.len() as u64;
         match &mut self.state {
             HasherState::Blake3(state) => _ = state.update(bytes),
@@ -101,7 +101,7 @@ impl Hasher {
         }
     }
 
-    fn finish(&self) -> Digest {
+    pub fn finish(&self) -> Digest {
         let (function, hash) = match &self.state {
             HasherState::Blake3(state) => (HashFunction::Blake3, state.finalize().into()),
             HasherState::Sha256(state) => (HashFunction::Sha256, state.clone().finalize().into()),

@@ -4,6 +4,7 @@ use std::{io, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tercet::{CallError, Limit, NestedCallError, ReferenceState, RejectReason, Remote, ReplicaError, UnknownReason};
+use tercet_blob::BlobError;
 use tokio::time::Instant;
 
 use crate::Digest;
@@ -111,6 +112,21 @@ impl From<ReplicaError> for BuildError {
             ReplicaError::Unavailable => Self::Unavailable(error.to_string()),
         }
     }
+}
+
+impl From<BlobError> for BuildError {
+    fn from(error: BlobError) -> Self {
+        match error {
+            BlobError::Io(_) => Self::Io(error.to_string()),
+            BlobError::TooLong { .. } => Self::InvalidArgument(error.to_string()),
+            _ => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+/// Returns whether the host, or the giver of the reference, is of a release without the called method.
+pub(crate) fn is_unsupported(error: &CallError) -> bool {
+    matches!(error, CallError::NotExecuted(RejectReason::UnknownMethod { .. } | RejectReason::NotGranted { .. }))
 }
 
 impl From<io::Error> for BuildError {

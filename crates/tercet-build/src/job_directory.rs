@@ -50,7 +50,7 @@ impl JobDirectory {
             // If this future is dropped, the clone delays the directory's removal until the write has ended.
             let (directory, path, mut options) = (self.clone(), path.clone(), File::options());
             options.write(true).truncate(is_first_batch).append(!is_first_batch);
-            run_blocking(move || Ok(write_input(&directory.resolve_path(&path), &options, &batch)?)).await?;
+            run_blocking(move || Ok(write_input(&directory.resolve_path(&path), &options, 0, &batch)?)).await?;
             is_first_batch = false;
         }
     }
@@ -58,6 +58,11 @@ impl JobDirectory {
     /// Returns the location of `path` on this machine.
     pub fn resolve_path(&self, path: &JobPath) -> PathBuf {
         path.resolve_in(&self.path.join("root"))
+    }
+
+    /// Returns a token for a file that outlives this directory.
+    pub fn clone_token(&self) -> Arc<()> {
+        self.token.clone()
     }
 
     pub fn stdout_path(&self) -> PathBuf {
@@ -117,7 +122,7 @@ impl JobDirectory {
                 &EntryKind::File { is_executable, .. } => {
                     let mode = if is_executable { 0o755 } else { 0o644 };
                     let create_file = |path: PathBuf| {
-                        write_input(&path, File::options().write(true).create_new(true).mode(mode), &[])
+                        write_input(&path, File::options().write(true).create_new(true).mode(mode), 0, &[])
                     };
                     self.create_entry(path, create_file)?;
                 }

@@ -19,7 +19,12 @@ fn find_handle<R: Remote>(members: &ReplicaSet<R>, id: NodeId) -> Result<Reconne
     members.get_handle(id).ok_or_else(|| BuildError::Unavailable(format!("node {id} is not in the list of URIs")))
 }
 
-/// Awaits `call`, unless the host of `reference` becomes suspect first. Another node can then take over at once.
+/// Returns whether the host of a reference in `state` is silent or has stopped, but may return.
+pub fn is_unreachable(state: &ReferenceState) -> bool {
+    matches!(state, ReferenceState::Suspect | ReferenceState::Restoring)
+}
+
+/// Awaits `call`, unless the host of `reference` becomes unreachable first. Another node can then take over at once.
 pub async fn abandon_if_suspect<T, E: Into<BuildError>>(
     reference: &impl Remote,
     call: impl Future<Output = Result<Result<T>, E>>,
@@ -27,7 +32,7 @@ pub async fn abandon_if_suspect<T, E: Into<BuildError>>(
     tokio::select! {
         biased;
         result = call => result.map_err(Into::into)?,
-        _ = reference.wait_for_state(|state| *state == ReferenceState::Suspect) => {
+        _ = reference.wait_for_state(is_unreachable) => {
             Err(BuildError::Unavailable("a node stopped answering".into()))
         }
     }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tercet::{Context, Grant, NodeId, Remote, ReplicaSet};
+use tercet_blob::restrict_with_blobs;
 use tokio::time::Instant;
 
 use crate::{
@@ -21,6 +22,7 @@ use crate::{
     member::{abandon_if_suspect, get_member, wait_for_member},
     placement::{MemberChooser, SHARD_JOIN_DELAY, avoid_member},
     shard::{OutputRef, ShardRef},
+    transfers::SHARD_RESTART_TIMEOUT,
     worker::{Assignment, WorkerRef},
 };
 
@@ -39,7 +41,7 @@ pub trait Scheduler {
     async fn execute(&self, context: Context, job_id: JobId, job: Job) -> Result<Execution, BuildError>;
 }
 
-/// Gives a worker the references of one job, and new ones after a shard has restarted.
+/// Gives a worker the references of one job, and new ones for those that a failure has ended.
 #[tercet::interface(concurrent)]
 pub trait Giver {
     /// Returns a read-only reference to a shard that stores an input of the job.
@@ -221,8 +223,10 @@ impl Giver for Attempt {
         if !self.input_shard_ids.contains(&shard_id) {
             return Err(BuildError::InvalidArgument(format!("shard {shard_id} stores no input of the job")));
         }
-        let shard = wait_for_member(&self.shards.members, shard_id).await?;
-        self.create_gift(&shard, Grant::new().methods(["get"]), shard_id)
+        let shard = tokio::time::timeout(SHARD_RESTART_TIMEOUT, wait_for_member(&self.shards.members, shard_id)).await;
+        // The client then searches for other copies.
+        let shard = shard.map_err(|_| BuildError::Missing(Vec::new()))??;
+        self.create_gift(&restrict_with_blobs(&shard, ["get", "share"]), Grant::new(), shard_id)
     }
 
     async fn give_homes(&self, digests: Vec<Digest>) -> Result<Vec<(Gift<ShardRef>, Vec<Digest>)>> {
@@ -231,8 +235,9 @@ impl Giver for Attempt {
             let (shard_id, shard) = self.shards.choose_by_digest(digest, &HashSet::new())?;
             homes.entry(shard_id).or_insert((shard, Vec::new())).1.push(digest);
         }
-        let give_home =
-            |(id, (shard, digests))| Ok((self.create_gift(&shard, Grant::new().methods(["put"]), id)?, digests));
+        let give_home = |(id, (shard, digests))| {
+            Ok((self.create_gift(&shard, Grant::new().methods(["put", "pull"]), id)?, digests))
+        };
         homes.into_iter().map(give_home).collect()
     }
 

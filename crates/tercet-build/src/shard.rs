@@ -10,11 +10,13 @@ use std::{
 
 use parking_lot::Mutex;
 use tercet::{ByteStream, Context, Node, NodeId, Remote};
+use tercet_blob::BlobRef;
 use tokio::sync::{Semaphore, SetOnce};
 
 pub use crate::inventory::{Report, Subscription, SubscriptionRef};
 use crate::{
-    Blob, BuildError, Digest, JobId, JobResult, Record, RecordCopy, Result, inventory::Subscribers, store::Store,
+    Blob, BuildError, Digest, JobId, JobResult, Record, RecordCopy, Result, inventory::Subscribers,
+    large_blobs::LargeBlobs, persistence::ObjectName, store::Store,
 };
 
 /// A result is kept for this long, for a client that has yet to notice the failure of its scheduler.
@@ -23,7 +25,9 @@ const RESULT_RETENTION: Duration = Duration::from_secs(60);
 const MAX_RETAINED_BYTES: usize = 32 << 20;
 /// A worker without a scheduler counts as running its job for this long after its last call of `has_waiter`.
 const WORKER_TIMEOUT: Duration = Duration::from_secs(20);
-/// The timeout of `get` is this, plus the time to verify the blob at [`MIN_VERIFIED_BYTES_PER_SECOND`].
+/// After a start, the workers of earlier jobs call `has_waiter` again within this time.
+const WORKER_RETURN_TIMEOUT: Duration = Duration::from_secs(6);
+/// The timeout of a call that verifies a whole blob is this, plus the time for that at [`MIN_VERIFIED_BYTES_PER_SECOND`].
 const MIN_GET_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_VERIFIED_BYTES_PER_SECOND: u64 = 10 << 20;
 
@@ -36,6 +40,10 @@ pub trait Shard {
     async fn get(&self, digest: Digest, #[serde(default)] offset: u64) -> Result<ByteStream, BuildError>;
     /// Stores `data` durably, if it matches `digest`.
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob, BuildError>;
+    /// Like [`Self::get`] for a large blob, whose recipients then serve one another.
+    async fn share(&self, context: Context, digest: Digest) -> Result<BlobRef, BuildError>;
+    /// Like [`Self::put`] for a large blob. It continues the transfer of an earlier call that was interrupted.
+    async fn pull(&self, context: Context, digest: Digest, source: BlobRef) -> Result<Blob, BuildError>;
     /// Fails unless this shard can store a blob of `size` bytes now.
     async fn check_space(&self, size: u64) -> Result<(), BuildError>;
     /// Returns this shard's copy of the record of `key`.
@@ -59,6 +67,8 @@ pub trait Shard {
 pub trait Output {
     /// Stores `data` durably, if it matches `digest`.
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob, BuildError>;
+    /// Like [`Shard::pull`].
+    async fn pull(&self, context: Context, digest: Digest, source: BlobRef) -> Result<Blob, BuildError>;
     /// Publishes the job's result.
     async fn commit(&self, result: JobResult);
     /// Returns whether a client waits for the job's result at this shard.
@@ -67,13 +77,19 @@ pub trait Output {
 
 /// Calls [`Shard::get`] with a timeout that allows for the size of `digest`.
 pub(crate) async fn open_blob(shard: &ShardRef, digest: Digest, offset: u64) -> Result<ByteStream> {
-    let timeout = MIN_GET_TIMEOUT + Duration::from_secs(digest.size / MIN_VERIFIED_BYTES_PER_SECOND);
-    shard.with_timeout(timeout).get(digest, offset).await?.map_err(BuildError::into_remote)
+    allow_verification(shard, digest).get(digest, offset).await?.map_err(BuildError::into_remote)
+}
+
+/// Returns `shard` with a timeout in which it can verify the blob `digest`.
+pub(crate) fn allow_verification<R: Remote>(shard: &R, digest: Digest) -> R {
+    shard.with_timeout(MIN_GET_TIMEOUT + Duration::from_secs(digest.size / MIN_VERIFIED_BYTES_PER_SECOND))
 }
 
 /// A shard that keeps its data in a directory.
 pub struct DiskShard {
-    store: Store,
+    pub(crate) store: Store,
+    pub(crate) large_blobs: Arc<LargeBlobs>,
+    opened_at: Instant,
     subscribers: Subscribers,
     jobs: Mutex<HashMap<JobId, Weak<JobState>>>,
     /// Has one permit for each byte of [`MAX_RETAINED_BYTES`].
@@ -93,7 +109,14 @@ impl DiskShard {
     /// Opens or creates the shard in `directory`. It confirms no write until the leases of a previous process have ended.
     pub fn open(directory: &Path) -> io::Result<Self> {
         let (store, retention_budget) = (Store::open(directory)?, Arc::new(Semaphore::new(MAX_RETAINED_BYTES)));
-        Ok(Self { subscribers: Subscribers::new(&store), store, jobs: Mutex::default(), retention_budget })
+        Ok(Self {
+            subscribers: Subscribers::new(&store),
+            store,
+            large_blobs: Arc::default(),
+            opened_at: Instant::now(),
+            jobs: Mutex::default(),
+            retention_budget,
+        })
     }
 
     /// Returns once each client finds the files that were copied into the directory before [`Self::open`].
@@ -106,9 +129,15 @@ impl DiskShard {
         tokio::spawn(self.store.clone().report_health(node));
     }
 
-    fn create_output(&self, job_id: JobId) -> JobOutput {
+    pub(crate) fn create_output(&self, job_id: JobId) -> JobOutput {
         let (store, subscribers) = (self.store.clone(), self.subscribers.clone());
-        JobOutput { store, subscribers, job: self.open_job(job_id), retention_budget: self.retention_budget.clone() }
+        JobOutput {
+            store,
+            subscribers,
+            large_blobs: self.large_blobs.clone(),
+            job: self.open_job(job_id),
+            retention_budget: self.retention_budget.clone(),
+        }
     }
 
     fn open_job(&self, job_id: JobId) -> Arc<JobState> {
@@ -136,7 +165,17 @@ impl Shard for DiskShard {
     }
 
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob> {
-        store_blob(&self.store, &self.subscribers, &context, digest, data).await
+        self.store.write_blob(digest, data).await?;
+        confirm_blob(&self.subscribers, &context, digest).await
+    }
+
+    async fn share(&self, context: Context, digest: Digest) -> Result<BlobRef> {
+        self.large_blobs.share_blob(context.node(), &self.store, digest).await
+    }
+
+    async fn pull(&self, context: Context, digest: Digest, source: BlobRef) -> Result<Blob> {
+        self.large_blobs.pull_blob(context.node(), &self.store, digest, source).await?;
+        confirm_blob(&self.subscribers, &context, digest).await
     }
 
     async fn check_space(&self, size: u64) -> Result<()> {
@@ -162,7 +201,8 @@ impl Shard for DiskShard {
     }
 
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputRef {
-        OutputRef::new(context.node(), self.create_output(job_id))
+        ObjectName::Output(job_id)
+            .host_object(context.node(), OutputRef::new(context.node(), self.create_output(job_id)))
     }
 
     async fn wait_for_result(&self, context: Context, job_id: JobId) -> Result<JobResult> {
@@ -175,15 +215,17 @@ impl Shard for DiskShard {
     }
 
     async fn has_worker(&self, job_id: JobId) -> Result<bool> {
+        tokio::time::sleep(WORKER_RETURN_TIMEOUT.saturating_sub(self.opened_at.elapsed())).await;
         let job = self.open_job(job_id);
         let last_worker_call = *job.last_worker_call.lock();
         Ok(job.result.initialized() || last_worker_call.is_some_and(|time| time.elapsed() < WORKER_TIMEOUT))
     }
 }
 
-/// It lives until the last reference to it is released.
-struct JobOutput {
+/// It lives until the last reference to it is released. After a restart of the shard, its worker restores it.
+pub(crate) struct JobOutput {
     store: Store,
+    large_blobs: Arc<LargeBlobs>,
     subscribers: Subscribers,
     job: Arc<JobState>,
     retention_budget: Arc<Semaphore>,
@@ -191,7 +233,13 @@ struct JobOutput {
 
 impl Output for JobOutput {
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob> {
-        store_blob(&self.store, &self.subscribers, &context, digest, data).await
+        self.store.write_blob(digest, data).await?;
+        confirm_blob(&self.subscribers, &context, digest).await
+    }
+
+    async fn pull(&self, context: Context, digest: Digest, source: BlobRef) -> Result<Blob> {
+        self.large_blobs.pull_blob(context.node(), &self.store, digest, source).await?;
+        confirm_blob(&self.subscribers, &context, digest).await
     }
 
     async fn commit(&self, result: JobResult) {
@@ -214,14 +262,7 @@ impl Output for JobOutput {
     }
 }
 
-async fn store_blob(
-    store: &Store,
-    subscribers: &Subscribers,
-    context: &Context,
-    digest: Digest,
-    data: ByteStream,
-) -> Result<Blob> {
-    store.write_blob(digest, data).await?;
+async fn confirm_blob(subscribers: &Subscribers, context: &Context, digest: Digest) -> Result<Blob> {
     subscribers.announce_write(&digest.hash).await;
     Ok(Blob { digest, shard: Some(context.node().id()) })
 }

@@ -11,6 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
+use tempfile::NamedTempFile;
 use tercet::{ByteStream, FileOptions, Node};
 use tokio::{runtime::Runtime, sync::watch};
 use tokio_util::sync::CancellationToken;
@@ -191,6 +192,63 @@ impl Store {
         }
     }
 
+    /// Returns the file of the blob `digest`, which the caller must verify, and its inode.
+    pub async fn open_blob_file(&self, digest: Digest) -> Result<(File, u64)> {
+        let (store, path) = (self.clone(), self.locate_file(digest));
+        let open_file = move || {
+            let inode = store.inspect_blob(digest)?.ok_or(BuildError::Missing(vec![digest]))?;
+            Ok(File::open(path).and_then(|file| Ok((file.metadata()?.ino(), file))).map_err(|error| (inode, error)))
+        };
+        match self.access_files(open_file).await? {
+            Ok((inode, file)) => Ok((file, inode)),
+            Err((inode, error)) => Err(self.reject_blob(digest, inode, Some(error)).await),
+        }
+    }
+
+    /// Returns the error for a blob whose file `inode` is corrupt, or has failed with `read_error`.
+    pub async fn reject_blob(&self, digest: Digest, inode: u64, read_error: Option<io::Error>) -> BuildError {
+        let (store, path) = (self.clone(), self.locate_file(digest));
+        let discard_file = move || match read_error {
+            Some(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Some(error) if !is_file_unreadable(&error) => Err(error.into()),
+            read_error => Ok(read_error).map(|read_error| store.discard_blob(path, inode, read_error)),
+        };
+        self.access_files(discard_file).await.err().unwrap_or(BuildError::Missing(vec![digest]))
+    }
+
+    /// Stores the durable file that `save_file` creates as the blob `digest`, if `verify_file` succeeds.
+    ///
+    /// `save_file` gets the same path at each attempt, so that it can resume.
+    pub async fn import_blob<T: Send + 'static, S, V>(
+        &self,
+        digest: Digest,
+        save_file: impl FnOnce(PathBuf) -> S + Send + 'static,
+        verify_file: impl FnOnce(File) -> V + Send + 'static,
+    ) -> Result<T>
+    where
+        S: Future<Output = Result<()>> + Send,
+        V: Future<Output = Result<T>> + Send,
+    {
+        let name = format!("{UPLOAD_PREFIX}{}", &hex::encode(digest.hash)[..UPLOAD_SUFFIX_LENGTH]);
+        let (store, path) = (self.clone(), self.directory.path.join(name));
+        self.abandon_if_stalled(async move {
+            let directory = store.directory.clone();
+            let upload = store.access_files(move || Ok(create_upload(&directory.path)?)).await?;
+            save_file(path.clone()).await?;
+            // Under a name of its own, no other upload can replace the file after its verification.
+            let claim_file = move || {
+                fs::rename(path, upload.path())?;
+                let file = File::open(upload.path())?;
+                file.set_permissions(upload.as_file().metadata()?.permissions())?;
+                Ok((file, upload))
+            };
+            let (file, upload) = store.access_files(claim_file).await?;
+            let value = verify_file(file).await?;
+            store.commit_upload(upload, store.locate_file(digest), |_| Ok(true)).await.map(|()| value)
+        })
+        .await
+    }
+
     /// Returns the record of `key`.
     pub async fn read_record(&self, key: Digest) -> Result<RecordCopy> {
         let (store, path) = (self.clone(), self.locate_record(key));
@@ -234,16 +292,24 @@ impl Store {
         create_content: impl FnOnce(&File) -> io::Result<ByteStream> + Send + 'static,
         is_replaceable: impl FnOnce(&Path) -> io::Result<bool> + Send + 'static,
     ) -> Result<()> {
-        let (store, directory) = (self.clone(), self.directory.clone());
+        let directory = self.directory.clone();
         let (data, upload) = self
             .access_files(move || {
-                let mut builder = tempfile::Builder::new();
-                let upload =
-                    builder.prefix(UPLOAD_PREFIX).rand_bytes(UPLOAD_SUFFIX_LENGTH).tempfile_in(&directory.path)?;
+                let upload = create_upload(&directory.path)?;
                 Ok((create_content(upload.as_file())?, upload))
             })
             .await?;
         data.write_to_file_and_sync(upload.as_file().try_clone()?).await?;
+        self.commit_upload(upload, path, is_replaceable).await
+    }
+
+    async fn commit_upload(
+        &self,
+        upload: NamedTempFile,
+        path: PathBuf,
+        is_replaceable: impl FnOnce(&Path) -> io::Result<bool> + Send + 'static,
+    ) -> Result<()> {
+        let store = self.clone();
         self.access_files(move || {
             let lock = store.rename_lock.lock();
             store.unsynced_paths.lock().push(path.clone());
@@ -280,7 +346,10 @@ impl Store {
     }
 
     /// Awaits `write` unless the disk stalls. It has a task of its own, because dropping it would block on the disk.
-    async fn abandon_if_stalled(&self, write: impl Future<Output = Result<()>> + Send + 'static) -> Result<()> {
+    async fn abandon_if_stalled<T: Send + 'static>(
+        &self,
+        write: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
         let mut is_stalled = self.is_stalled.subscribe();
         tokio::select! {
             biased;
@@ -327,6 +396,10 @@ impl Store {
 /// Returns the hash in the `name` of a blob's or record's file.
 fn parse_hash(name: &str) -> Option<[u8; 32]> {
     hex::FromHex::from_hex(name.strip_prefix(SHA256_PREFIX).unwrap_or(name).split('.').next()?).ok()
+}
+
+fn create_upload(directory: &Path) -> io::Result<NamedTempFile> {
+    tempfile::Builder::new().prefix(UPLOAD_PREFIX).rand_bytes(UPLOAD_SUFFIX_LENGTH).tempfile_in(directory)
 }
 
 fn is_upload_name(name: &str) -> bool {

@@ -1,35 +1,35 @@
 //! The worker: the recipient of the references that are handed off.
 
 use std::{
-    collections::HashMap,
     fs, io,
     num::NonZeroU16,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::Duration,
 };
 
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tercet::{FileOptions, NodeId, ReferenceError, ReferenceState, Remote};
+use tercet::{Node, NodeId, ReferenceError, ReferenceState, Remote};
 use tokio::{
     sync::{Semaphore, watch},
     time::Instant,
 };
 
 use crate::{
-    Blob, BuildError, Digest, Entry, EntryKind, Gift, Job, JobResult, Result,
+    BuildError, Entry, Gift, Job, JobResult, Result,
     command::{adopt_orphans, run_command},
     disk::{check_reserve, check_worker_disk},
-    error::Backoff,
+    error::{Backoff, retry_operation},
+    input_cache::InputCache,
     input_list::unpack_inputs,
     job_directory::{JobDirectory, measure_tree, remove_tree},
     member::abandon_if_suspect,
     resources::{has_uncounted_limit, read_failure_counts},
-    run_transfers,
     scheduler::GiverRef,
-    shard::{OutputRef, ShardRef, open_blob},
+    shard::{OutputRef, ShardRef},
+    transfers::{download_inputs, has_ended, upload_outputs},
 };
 
 /// The interval at which a worker asks whether a job is still needed.
@@ -38,6 +38,8 @@ const JOB_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(16);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const SPACE_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// The inputs of finished jobs are kept only while the disk has this much space beyond its reserve.
+const MIN_CACHE_FREE_BYTES: u64 = 1 << 30;
 /// Limits the wait for finished jobs to upload and remove their files, since another worker can have room meanwhile.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
 const CLEANUP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -77,9 +79,10 @@ pub struct Assignment {
 /// Its program must have been started with the subcommand `worker` of [`Role`](crate::role::Role).
 pub struct CommandWorker {
     directory: PathBuf,
+    input_cache: InputCache,
     slots: Semaphore,
     slot_count: u32,
-    /// Each job's directory holds a clone.
+    /// Each job's directory and each cached input holds a clone.
     directory_token: Arc<()>,
     /// Each job that has a directory and a slot holds a clone.
     running_token: Arc<()>,
@@ -89,7 +92,7 @@ pub struct CommandWorker {
 
 impl CommandWorker {
     /// Creates a worker that runs up to `slot_count` jobs at once in `directory`, which it empties.
-    pub fn open(directory: &Path, slot_count: NonZeroU16) -> io::Result<Self> {
+    pub fn open(node: &Node, directory: &Path, slot_count: NonZeroU16) -> io::Result<Self> {
         // This fails if a command of a killed predecessor is still writing. The next start removes the rest.
         _ = remove_tree(directory);
         fs::create_dir_all(directory)?;
@@ -102,6 +105,7 @@ impl CommandWorker {
         }
         Ok(Self {
             directory: directory.canonicalize()?,
+            input_cache: InputCache::new(node),
             slots: Semaphore::new(slot_count.get().into()),
             slot_count: slot_count.get().into(),
             directory_token: Arc::default(),
@@ -122,7 +126,8 @@ impl CommandWorker {
         let produce_result = async {
             let job = Arc::new(unpack_inputs(job, &inputs).await?);
             let directory = JobDirectory::create(&self.directory, job.clone(), self.directory_token.clone()).await?;
-            try_join_all(inputs.into_iter().map(|input| download_inputs(&job, &directory, input, giver))).await?;
+            let download = |input| download_inputs(&job, &directory, input, giver, &self.input_cache);
+            try_join_all(inputs.into_iter().map(download)).await?;
             *started_directory.lock() = Some(directory.clone());
             let (failure_counts, has_limit) = (read_failure_counts(), has_uncounted_limit());
             let exit = run_command(&job, &directory).await.inspect_err(|error| {
@@ -162,6 +167,7 @@ impl CommandWorker {
     async fn wait_for_space(&self, required_bytes: u64) -> Result<()> {
         let start = Instant::now();
         loop {
+            self.input_cache.release_files();
             let has_finished_jobs = Arc::strong_count(&self.directory_token) > Arc::strong_count(&self.running_token);
             match self.check_required_space(required_bytes).await {
                 Err(BuildError::SpaceInUse) if has_finished_jobs && start.elapsed() < CLEANUP_TIMEOUT => {
@@ -199,6 +205,10 @@ impl CommandWorker {
     }
 
     async fn check_space(&self) -> Result<()> {
+        if check_reserve(self.directory.clone(), MIN_CACHE_FREE_BYTES).await.is_ok() {
+            return Ok(());
+        }
+        self.input_cache.release_files();
         self.publish_failure(check_reserve(self.directory.clone(), 0).await)
     }
 
@@ -227,7 +237,8 @@ impl Worker for CommandWorker {
             let (mut result, directory) =
                 self.produce_outputs(job, inputs, &giver, required_bytes, is_exclusive).await?;
             let (mut current_output, mut backoff) = (first_output.clone(), Backoff::default());
-            while let Err(error) = upload_outputs(&mut result, &directory, &current_output, &giver).await {
+            let blobs = &self.input_cache.blobs;
+            while let Err(error) = upload_outputs(&mut result, &directory, &current_output, &giver, blobs).await {
                 let gift = if let BuildError::OutputRefused(_) = error {
                     backoff.wait_after_any(error).await?;
                     let blobs = result.outputs.iter().filter_map(Entry::blob).chain([result.stdout, result.stderr]);
@@ -235,10 +246,17 @@ impl Worker for CommandWorker {
                     giver.give_output_with_space(size.unwrap_or(0)).timeout(SPACE_SEARCH_TIMEOUT).await??
                 } else {
                     backoff.wait_after(error).await?;
-                    giver.give_output().await??
+                    match abandon_if_suspect(&giver, giver.give_output()).await {
+                        Err(error) if error.is_transient() && !has_ended(&current_output) => continue,
+                        gift => gift?,
+                    }
                 };
                 current_output = gift.accept();
                 *output.lock() = current_output.clone();
+            }
+            // Only a scheduler can decide that such a result is the command's own.
+            if result.has_timed_out || !result.has_resource_failure {
+                tokio::spawn(commit_result(current_output, result.clone()));
             }
             Ok(result)
         };
@@ -249,6 +267,17 @@ impl Worker for CommandWorker {
             error = wait_for_abandonment(&giver, &output) => Err(error),
         }
     }
+}
+
+/// Publishes `result` for a client that has lost the scheduler, again if a restart of the shard interrupts that.
+async fn commit_result(output: OutputRef, result: JobResult) {
+    let try_commit = || async {
+        if !has_ended(&output) {
+            output.commit(result.clone()).await?;
+        }
+        Ok(())
+    };
+    _ = retry_operation(try_commit).await;
 }
 
 /// Returns once nobody needs the job. A revocation does not arrive if a shard, the scheduler or the network has failed.
@@ -278,94 +307,6 @@ async fn wait_for_abandonment(giver: &GiverRef, output: &Mutex<OutputRef>) -> Bu
     BuildError::Unavailable("the worker has lost the job's scheduler, and no client waits at its shard".into())
 }
 
-/// Downloads the inputs that one shard stores.
-async fn download_inputs(
-    job: &Job,
-    directory: &Arc<JobDirectory>,
-    (shard_id, mut shard): (NodeId, ShardRef),
-    giver: &GiverRef,
-) -> Result<()> {
-    let inputs = job.inputs.iter().filter(|input| input.blob().is_some_and(|blob| blob.shard == Some(shard_id)));
-    let (mut inputs, mut backoff) = (Vec::from_iter(inputs), Backoff::default());
-    loop {
-        // After a failure no download starts, but none is dropped: its last write could follow the next attempt's.
-        let first_error = OnceLock::new();
-        let try_download = async |input| {
-            let is_complete = first_error.get().is_none()
-                && download_input(input, directory, &shard).await.map_err(|error| first_error.set(error)).is_ok();
-            Ok::<_, BuildError>((!is_complete).then_some(input))
-        };
-        inputs = run_transfers(inputs.into_iter().map(&try_download)).await?.into_iter().flatten().collect();
-        match first_error.into_inner() {
-            None => return Ok(()),
-            // Another worker's disk may have room.
-            Some(error @ BuildError::Io(_)) => return Err(error),
-            Some(error) => backoff.wait_after(error).await?,
-        }
-        shard = giver.give_input(shard_id).await??.accept();
-    }
-}
-
-async fn download_input(input: &Entry, directory: &Arc<JobDirectory>, shard: &ShardRef) -> Result<()> {
-    let Some(Blob { digest, .. }) = input.blob() else { return Ok(()) };
-    directory.fill_input(&input.path, digest.verify_stream(open_blob(shard, digest, 0).await?)).await
-}
-
-/// Uploads the blobs of `result` that have no shard yet, then commits it.
-async fn upload_outputs(
-    result: &mut JobResult,
-    directory: &JobDirectory,
-    output: &OutputRef,
-    giver: &GiverRef,
-) -> Result<()> {
-    let mut files = vec![(&mut result.stdout, directory.stdout_path()), (&mut result.stderr, directory.stderr_path())];
-    for Entry { path, kind } in &mut result.outputs {
-        if let EntryKind::File { blob, .. } = kind {
-            files.push((blob, directory.resolve_path(path)));
-        }
-    }
-    files.retain(|(blob, _)| blob.shard.is_none() && blob.digest.size > 0);
-    let homes = request_homes(giver, files.iter().map(|(blob, _)| blob.digest).collect()).await;
-    let uploads = files.into_iter().map(|(blob, path)| upload_output(homes.get(&blob.digest), blob, path, output));
-    run_transfers(uploads).await?;
-    // Only a scheduler can decide that such a result is the command's own.
-    if result.has_timed_out || !result.has_resource_failure {
-        output.commit(result.clone()).detach()?;
-    }
-    Ok(())
-}
-
-/// Returns the home shard of each of `digests`, or none if the scheduler has failed.
-async fn request_homes(giver: &GiverRef, digests: Vec<Digest>) -> HashMap<Digest, ShardRef> {
-    let mut homes = HashMap::new();
-    if !digests.is_empty() {
-        for (gift, digests) in abandon_if_suspect(giver, giver.give_homes(digests)).await.unwrap_or_default() {
-            let shard = gift.accept();
-            homes.extend(digests.into_iter().map(|digest| (digest, shard.clone())));
-        }
-    }
-    homes
-}
-
-async fn upload_output(home: Option<&ShardRef>, blob: &mut Blob, path: PathBuf, output: &OutputRef) -> Result<()> {
-    // The receiver checks the digest, so a second read would add nothing.
-    let open_file = async || {
-        let file = tokio::fs::File::open(&path).await?.into_std().await;
-        Ok::<_, BuildError>(FileOptions::new().immutable(true).create_stream(file)?)
-    };
-    *blob = if let Some(home) = home
-        && let Ok(stored_blob) = abandon_if_suspect(home, home.put(blob.digest, open_file().await?)).await
-    {
-        stored_blob
-    } else {
-        output.put(blob.digest, open_file().await?).await?.map_err(|error| match error {
-            BuildError::Io(cause) => BuildError::OutputRefused(cause),
-            error => error,
-        })?
-    };
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -375,6 +316,7 @@ mod tests {
         let (slots, disk_failures) = (Semaphore::new(0), watch::Sender::default());
         let worker = CommandWorker {
             directory: "/proc".into(),
+            input_cache: InputCache::new(&Node::builder().start().await.unwrap()),
             slots,
             slot_count: 0,
             directory_token: Arc::default(),

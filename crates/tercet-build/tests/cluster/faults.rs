@@ -71,6 +71,20 @@ async fn job_outlives_its_scheduler() {
 }
 
 #[tokio::test]
+async fn job_without_a_scheduler_outlives_a_restart_of_its_shard() {
+    let run_case = async |signal| {
+        let Fixture { client, cluster, .. } = &mut Fixture::start().await;
+        let inject_faults = async |_: &str| {
+            wait_for_output_gift(cluster).await;
+            cluster.schedulers[0].send_signal(Signal::KILL).unwrap();
+            restart_process(&mut cluster.shards[0], signal).await;
+        };
+        assert_eq!(run_with_fault(client, inject_faults).await, (None, 1));
+    };
+    tokio::join!(run_case(Signal::KILL), run_case(Signal::TERM));
+}
+
+#[tokio::test]
 async fn inputs_are_readable_right_after_their_shard_restarts() {
     let Fixture { client, cluster, .. } = &mut Fixture::start().await;
     let job = create_job("cat input", vec![upload_input(client, "input", "content").await], &[]);

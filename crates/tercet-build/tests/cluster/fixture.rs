@@ -5,13 +5,15 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::try_join_all;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use tempfile::TempDir;
 use tercet::Node;
 use tercet_build::{
-    Client, Digest, Entry, EntryKind, HashFunction, Job, JobPath,
+    Client, Digest, Entry, EntryKind, HashFunction, Job, JobPath, JobResult,
     cluster::{Cluster, ClusterSize, Process, list_uri_files},
-    role::load_uris,
+    role::{load_uris, watch_members},
+    scheduler::{LeastLoadScheduler, SchedulerRef},
 };
 use tokio::process::Command;
 
@@ -73,6 +75,17 @@ pub async fn connect_to_shards(cluster: &Cluster, indices: Range<usize>) -> Clie
     let [shards, schedulers] =
         [&cluster.shards[indices], &cluster.schedulers].map(|role| load_uris(&list_uri_files(role)).unwrap());
     Client::connect(&Node::builder().start().await.unwrap(), &shards, &schedulers).await.unwrap()
+}
+
+/// Runs `job` once on each worker. A scheduler of all workers would choose one twice while it does not reach the other.
+pub async fn execute_on_each_worker(cluster: &Cluster, job: &Job) -> Vec<JobResult> {
+    let node = Node::bind("127.0.0.1:0").await.unwrap();
+    let calls = (0..).zip(list_uri_files(&cluster.workers)).map(|(job_id, uri_file)| {
+        let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
+        let scheduler = LeastLoadScheduler::new(shards, watch_members(&node, vec![uri_file]).unwrap());
+        SchedulerRef::new(&node, scheduler).execute(u64::MAX - job_id, job.clone()).timeout(job.timeout)
+    });
+    try_join_all(calls).await.unwrap().into_iter().map(|execution| execution.unwrap().result).collect()
 }
 
 pub async fn restart_process(process: &mut Process, signal: Signal) {

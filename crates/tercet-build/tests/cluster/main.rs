@@ -6,6 +6,7 @@ mod fixture;
 mod gateway;
 mod inputs;
 mod jobs;
+mod large_files;
 mod mounts;
 mod outages;
 mod placement;

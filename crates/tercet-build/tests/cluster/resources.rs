@@ -225,17 +225,6 @@ async fn result_that_a_scheduler_has_discarded_does_not_return_after_its_death()
     assert_eq!(execution.unwrap().result.stdout.digest, hash_text("done"));
 }
 
-/// Runs `job` once on each worker. A scheduler of all workers would choose one twice while it does not reach the other.
-async fn execute_on_each_worker(cluster: &Cluster, job: &Job) {
-    let node = Node::bind("127.0.0.1:0").await.unwrap();
-    let calls = (0..).zip(list_uri_files(&cluster.workers)).map(|(job_id, uri_file)| {
-        let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
-        let scheduler = LeastLoadScheduler::new(shards, watch_members(&node, vec![uri_file]).unwrap());
-        SchedulerRef::new(&node, scheduler).execute(u64::MAX - job_id, job.clone()).timeout(job.timeout)
-    });
-    try_join_all(calls).await.unwrap().into_iter().for_each(|execution| _ = execution.unwrap());
-}
-
 #[tokio::test]
 async fn job_that_is_interrupted_three_times_runs_alone() {
     let (Fixture { client, cluster, directory }, neighbor) = (&Fixture::start().await, BlockedJob::new());
@@ -384,7 +373,7 @@ async fn job_keeps_its_slot_until_a_finished_neighbor_has_freed_its_space() {
         let restore_shard = tokio::time::sleep(std::time::Duration::from_secs(6)).map(|()| swap_directories());
         tokio::join!(assign_job_once(cluster, job, 45 << 20), restore_shard)
     };
-    let ((), (result, ())) = tokio::join!(execute_on_each_worker(cluster, &neighbor.job), run_job);
+    let (_, (result, ())) = tokio::join!(execute_on_each_worker(cluster, &neighbor.job), run_job);
     assert_eq!(result.unwrap().exit_code, 0);
 }
 

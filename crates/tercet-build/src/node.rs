@@ -1,0 +1,169 @@
+//! The process of one node: its options, its files and its life cycle.
+
+use std::{
+    collections::HashSet,
+    fs::{self, File},
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    ops::Range,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use rand::seq::IndexedRandom;
+use rustix::process::{Signal, set_parent_process_death_signal};
+use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, StartError, Statistics, Uri};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{disk::OpenDirectory, history::start_history, print_line, uri_files::ADMINISTRATION_URI_FILE};
+
+/// The file in a node's directory that holds the URI of its object.
+pub const URI_FILE: &str = "node.uri";
+const STATE_DIRECTORY: &str = "tercet-state";
+const KEY_FILE: &str = "node.key";
+/// Below Linux's ephemeral ports, one of which any connection can take while the node restarts.
+const DEFAULT_PORTS: Range<u16> = 20_000..32_768;
+const MAX_PORT_ATTEMPTS: usize = 100;
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// Without work in progress, a shutdown waits only for acknowledgements, which a paused peer does not send.
+const IDLE_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+/// A process that a killed predecessor was starting holds the directory's lock until its `exec`.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The options of a node that hosts an object.
+#[derive(Args)]
+pub struct NodeOptions {
+    /// The directory for the node's key, URIs and data
+    pub(crate) directory: PathBuf,
+    /// The address for UDP and TCP. Port 0 is that of --advertise, or else of the previous start, or else a free one
+    #[arg(long, default_value_t = (Ipv4Addr::LOCALHOST, 0).into())]
+    listen: SocketAddr,
+    /// A name or address, with a port, at which other nodes reach this one
+    #[arg(long)]
+    advertise: Vec<Address>,
+    #[arg(long, hide = true)]
+    history_directory: Option<PathBuf>,
+    #[arg(long, hide = true)]
+    exit_with_parent: bool,
+}
+
+impl NodeOptions {
+    /// Publishes the result of `host_object` until the process stops. A node with persistent objects has a `loader`.
+    pub(crate) async fn serve_object<R: Remote>(
+        &self,
+        loader: Option<NodeBuilder>,
+        host_object: impl AsyncFnOnce(&Node) -> Result<R>,
+    ) -> Result<()> {
+        let directory = &self.directory;
+        if self.exit_with_parent {
+            set_parent_process_death_signal(Some(Signal::KILL))?;
+        }
+        let _lock = lock_directory(directory).await.with_context(|| format!("cannot create and lock {directory:?}"))?;
+        let open_directory = OpenDirectory::open(directory)?;
+        let (termination, node) = (watch_termination()?, self.start_node(loader.unwrap_or_default()).await?);
+        let object = host_object(&node).await?;
+        // A URI file in an empty mount point would hide that the disk is unmounted.
+        open_directory.check_identity()?;
+        update_uri_file(&node.publish("build", &object)?, &directory.join(URI_FILE))?;
+        update_uri_file(&node.publish_administration("administration")?, &directory.join(ADMINISTRATION_URI_FILE))?;
+        drop((open_directory, object));
+        print_line(format_args!("serving {:?}", directory.join(URI_FILE)));
+        termination.await;
+        // Peers stop choosing this node at once. After the timeout, they repeat the remaining work elsewhere.
+        _ = tokio::time::timeout(DRAIN_TIMEOUT, node.drain()).await;
+        let Statistics { incoming_call_count, outgoing_call_count, stream_count, .. } = node.statistics();
+        let is_idle = incoming_call_count + outgoing_call_count + stream_count == 0;
+        node.shutdown_within(if is_idle { IDLE_SHUTDOWN_TIMEOUT } else { node.config().shutdown_timeout }).await;
+        Ok(())
+    }
+
+    /// Starts the node with the key and the port of its previous start, so that its URI stays valid.
+    async fn start_node(&self, builder: NodeBuilder) -> Result<Node> {
+        let key_path = self.directory.join(KEY_FILE);
+        let key = NodeKey::load_or_generate(&key_path).with_context(|| format!("cannot load {key_path:?}"))?;
+        let mut builder = self.advertise.iter().cloned().fold(builder.key(key.clone()), NodeBuilder::advertise);
+        if let Some(name) = self.directory.file_name() {
+            builder = builder.name(name.to_string_lossy());
+        }
+        if let Some(directory) = &self.history_directory {
+            builder = builder.interceptor(start_history(directory, key.id())?);
+        }
+        let start_on_port = async |port| {
+            let builder = builder.clone().listen(SocketAddr::new(self.listen.ip(), port));
+            match builder.clone().state_directory(self.directory.join(STATE_DIRECTORY)).start().await {
+                // A shard on a full or read-only disk still serves its blobs.
+                Err(error @ StartError::StateDirectory { .. }) => {
+                    tracing::warn!(%error, "this process allows no takeover, and references to it end with it");
+                    builder.start().await
+                }
+                result => result,
+            }
+        };
+        if let Some(port) = self.find_port() {
+            return Ok(start_on_port(port).await?);
+        }
+        // A node in a neighboring directory needs its port again, even if it is not running now.
+        let neighbors = self.directory.join("..").read_dir().into_iter().flatten().flatten();
+        let stored_ports: HashSet<_> = neighbors.filter_map(|entry| load_port(&entry.path())).collect();
+        let ports = Vec::from_iter(DEFAULT_PORTS.filter(|port| !stored_ports.contains(port)));
+        let ports = Vec::from_iter(ports.choose_multiple(&mut rand::rng(), MAX_PORT_ATTEMPTS).copied());
+        for port in ports {
+            match start_on_port(port).await {
+                Err(StartError::Bind { cause, .. }) if cause.kind() == io::ErrorKind::AddrInUse => {}
+                result => return Ok(result?),
+            }
+        }
+        anyhow::bail!("cannot find a free port in {DEFAULT_PORTS:?}; set one with --listen")
+    }
+
+    /// Returns the port of `--listen`, or else of `--advertise`, or else of the previous start.
+    fn find_port(&self) -> Option<u16> {
+        let mut ports = [self.listen.port()].into_iter().chain(self.advertise.iter().map(get_port));
+        ports.find(|&port| port != 0).or_else(|| load_port(&self.directory))
+    }
+}
+
+/// Returns the port in the URI file of the node in `directory`.
+fn load_port(directory: &Path) -> Option<u16> {
+    Uri::load(directory.join(URI_FILE)).ok()?.addresses().first().map(get_port)
+}
+
+fn get_port(address: &Address) -> u16 {
+    match address {
+        Address::Ip(address) => address.port(),
+        Address::Name { port, .. } => *port,
+    }
+}
+
+/// Writes `uri` to `path` unless it is there, so that a node restarts on a full or read-only disk.
+fn update_uri_file(uri: &Uri, path: &Path) -> Result<()> {
+    if Uri::load(path).ok().as_ref() != Some(uri) {
+        uri.save(path)?;
+    }
+    Ok(())
+}
+
+/// Installs handlers for SIGTERM and SIGINT, and returns a future of the first such signal.
+pub fn watch_termination() -> io::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+async fn lock_directory(directory: &Path) -> Result<File> {
+    fs::create_dir_all(directory)?;
+    let (file, start) = (File::open(directory)?, tokio::time::Instant::now());
+    while let Err(error) = file.try_lock() {
+        if start.elapsed() > LOCK_TIMEOUT {
+            return Err(error).context("another process uses it");
+        }
+        tokio::time::sleep(LOCK_TIMEOUT / 100).await;
+    }
+    Ok(file)
+}

@@ -1,0 +1,182 @@
+//! Large inputs and outputs are transferred with `tercet-blob`.
+
+use std::{
+    fs,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use futures_util::future::try_join_all;
+use rustix::process::Signal;
+use tercet::{AdministrationRef, Bytes, Node};
+use tercet_blob::{BlobConfig, Blobs, Storage};
+use tercet_build::{
+    BuildError, Client, Digest, Entry, EntryKind, HashFunction,
+    cluster::{Cluster, ClusterSize, Process, list_uri_files},
+    role::load_uris,
+    shard::ShardRef,
+};
+
+use crate::fixture::*;
+
+const LENGTH: usize = 4 << 20;
+
+fn create_content(length: usize) -> (Digest, Bytes) {
+    let mut content = vec![0; length];
+    blake3::Hasher::new().finalize_xof().fill(&mut content);
+    (Digest::hash_bytes(HashFunction::Sha256, &content), content.into())
+}
+
+async fn upload_large_input(client: &Client, length: usize) -> (Entry, Digest) {
+    let (digest, content) = create_content(length);
+    let blob = client.upload_bytes(digest, content).await.unwrap();
+    (create_entry("input", EntryKind::File { blob, is_executable: false }), digest)
+}
+
+fn locate_blob(fixture: &Fixture, digest: Digest) -> PathBuf {
+    fixture.directory.path().join(format!("shard-0/sha256-{}", hex::encode(digest.hash)))
+}
+
+async fn count_sent_bytes(processes: &[Process]) -> u64 {
+    let node = Node::builder().start().await.unwrap();
+    let files = Vec::from_iter(list_uri_files(processes).iter().map(|file| file.with_file_name("administration.uri")));
+    let uris = load_uris(&files).unwrap();
+    let calls = uris.iter().map(async |uri| node.connect::<AdministrationRef>(uri).await.unwrap().statistics().await);
+    try_join_all(calls).await.unwrap().iter().map(|statistics| statistics.counters.bytes_sent).sum()
+}
+
+/// Runs a job with one input of `length` bytes on every worker at once, and returns the copies that the shards send.
+async fn count_sent_copies(worker_count: u16, length: usize) -> f64 {
+    let [shard_count, worker_count, scheduler_count] = [1, worker_count, 1].map(|count| count.try_into().unwrap());
+    let (directory, size) = (tempfile::tempdir().unwrap(), ClusterSize { shard_count, worker_count, scheduler_count });
+    let cluster = Cluster::start(directory.path(), size, create_command).await.unwrap();
+    let (input, digest) = upload_large_input(&connect_client(&cluster).await, length).await;
+    let (sent_bytes, start) = (count_sent_bytes(&cluster.shards).await, std::time::Instant::now());
+    for result in execute_on_each_worker(&cluster, &create_job("sha256sum < input", vec![input], &[])).await {
+        assert_eq!(result.stdout.digest, hash_text(&format!("{}  -\n", hex::encode(digest.hash))));
+    }
+    let copy_count = (count_sent_bytes(&cluster.shards).await - sent_bytes) as f64 / length as f64;
+    println!("the shards sent {copy_count:.2} copies, and the jobs took {:?}", start.elapsed());
+    copy_count
+}
+
+#[tokio::test]
+async fn workers_serve_an_input_to_one_another() {
+    let copy_count = count_sent_copies(8, 2 * LENGTH).await;
+    assert!(copy_count <= 4.0, "{copy_count}");
+}
+
+#[tokio::test]
+#[ignore = "needs a release build, and 26 GB in TMPDIR"]
+async fn fifty_workers_take_at_most_three_copies_from_the_shards() {
+    let copy_count = count_sent_copies(50, 500_000_000).await;
+    assert!(copy_count <= 3.0, "{copy_count}");
+}
+
+#[tokio::test]
+async fn worker_reuses_an_input_unless_a_command_has_modified_it() {
+    let Fixture { client, cluster, .. } = &Fixture::start().await;
+    let (input, digest) = upload_large_input(client, LENGTH).await;
+    let run_script = async |script| {
+        let job = create_job(script, vec![input.clone()], &[]);
+        for result in execute_on_each_worker(cluster, &job).await {
+            assert_eq!(result.stdout.digest, hash_text(&format!("{}  -\n", hex::encode(digest.hash))));
+        }
+        count_sent_bytes(&cluster.shards).await + count_sent_bytes(&cluster.workers).await
+    };
+    for script in ["sha256sum < input; echo >> input", "sha256sum < input; printf x 1<> input"] {
+        run_script(script).await;
+    }
+    let sent_bytes = run_script("sha256sum < input").await;
+    assert!(run_script("sha256sum < input").await - sent_bytes < LENGTH as u64 / 8);
+}
+
+#[tokio::test]
+async fn corrupt_input_is_missing_until_it_is_produced_again() {
+    let run_case = async |restarts_shard| {
+        let mut fixture = Fixture::start().await;
+        let producer = create_job("seq 500000 > input", Vec::new(), &["input"]);
+        let inputs = fixture.client.execute_job(&producer).await.unwrap().result.outputs;
+        let path = locate_blob(&fixture, inputs[0].blob().unwrap().digest);
+        // The shard has verified the file by now, and does so again only after a restart.
+        fs::File::options().write(true).open(&path).unwrap().write_all_at(b"x", 2_000_000).unwrap();
+        if restarts_shard {
+            restart_process(&mut fixture.cluster.shards[0], Signal::KILL).await;
+        }
+        let consumer = create_job("seq 500000 | cmp - input", inputs, &[]);
+        let result = fixture.client.execute_job(&consumer).await;
+        assert!(matches!(result, Err(BuildError::Missing(_))) && !path.exists(), "{result:?}");
+        fixture.client.execute_job(&producer).await.unwrap();
+        assert_eq!(fixture.client.execute_job(&consumer).await.unwrap().result.exit_code, 0);
+    };
+    tokio::join!(run_case(false), run_case(true));
+}
+
+#[tokio::test]
+async fn shard_refuses_a_source_with_another_digest() {
+    let (fixture, node) = (Fixture::start().await, Node::builder().start().await.unwrap());
+    let shard: ShardRef = node.connect(&load_uris(&list_uri_files(&fixture.cluster.shards)).unwrap()[0]).await.unwrap();
+    let (digest, content) = create_content(LENGTH);
+    let sources = [vec![0; LENGTH].into(), content.slice(..LENGTH - 1), [&content[..], b"x"].concat().into()];
+    for content in sources {
+        let source = Blobs::new(&node, BlobConfig::default()).host_bytes(content).await.unwrap();
+        let result = shard.pull(digest, source).await.unwrap();
+        assert!(matches!(result, Err(BuildError::InvalidArgument(_))), "{result:?}");
+    }
+    assert!(fixture.client.find_blobs(&[digest]).await.unwrap().is_empty());
+}
+
+/// Content in whose seventh eighth reads wait while `is_blocked` is set.
+struct BlockingStorage {
+    content: Bytes,
+    is_blocked: AtomicBool,
+}
+
+impl Storage for BlockingStorage {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
+        while self.is_blocked.load(Ordering::Relaxed) && offset as usize * 8 / self.content.len() == 6 {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        buffer.copy_from_slice(&self.content[offset as usize..][..buffer.len()]);
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn shared_blob_is_restored_after_its_shard_is_killed() {
+    let (mut fixture, node) = (Fixture::start().await, Node::builder().start().await.unwrap());
+    let shard: ShardRef = node.connect(&load_uris(&list_uri_files(&fixture.cluster.shards)).unwrap()[0]).await.unwrap();
+    let (_, digest) = upload_large_input(&fixture.client, LENGTH).await;
+    let blob = shard.share(digest).await.unwrap().unwrap();
+    restart_process(&mut fixture.cluster.shards[0], Signal::KILL).await;
+    let content = Blobs::new(&node, BlobConfig::default()).fetch(&blob).to_bytes().await.unwrap();
+    assert_eq!(Digest::hash_bytes(HashFunction::Sha256, &content), digest);
+}
+
+#[tokio::test]
+async fn upload_continues_after_its_shard_is_killed() {
+    let (mut fixture, node) = (Fixture::start().await, Node::builder().start().await.unwrap());
+    let shard: ShardRef = node.connect(&load_uris(&list_uri_files(&fixture.cluster.shards)).unwrap()[0]).await.unwrap();
+    let ((digest, content), blobs) = (create_content(8 * LENGTH), Blobs::new(&node, BlobConfig::default()));
+    let storage = Arc::new(BlockingStorage { content, is_blocked: false.into() });
+    let source = blobs.host_storage(storage.clone(), digest.size).await.unwrap();
+    storage.is_blocked.store(true, Ordering::Relaxed);
+    let interrupted_call = shard.pull(digest, source.clone());
+    let count_stored_bytes = || {
+        let name = format!("shard-0/.tercet-partial-{}", rustix::process::geteuid().as_raw());
+        let files = fixture.directory.path().join(name).read_dir().into_iter().flatten().flatten();
+        files.flat_map(|file| file.metadata()).map(|file| 512 * file.blocks()).sum::<u64>()
+    };
+    wait_until(|| count_stored_bytes() >= digest.size / 8).await;
+    restart_process(&mut fixture.cluster.shards[0], Signal::KILL).await;
+    interrupted_call.await.unwrap_err();
+    storage.is_blocked.store(false, Ordering::Relaxed);
+    let sent_bytes = node.statistics().counters.bytes_sent;
+    shard.pull(digest, source).await.unwrap().unwrap();
+    assert!(node.statistics().counters.bytes_sent - sent_bytes < digest.size * 15 / 16);
+    assert_eq!(fixture.client.download_bytes(digest).await.unwrap(), storage.content);
+}
