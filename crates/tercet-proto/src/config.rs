@@ -1,5 +1,6 @@
 //! Settings of a node.
 
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::Features;
+use crate::{ClassTable, Features};
 
 pub(crate) const KIB: usize = 1 << 10;
 pub(crate) const MIB: usize = 1 << 20;
@@ -51,7 +52,7 @@ macro_rules! define_config {
             pub fn validate(&self) -> Result<(), ConfigError> {
                 $(check_range(stringify!($duration), self.$duration, $duration_range)?;)*
                 $($(check_range(stringify!($key), self.$key, $range)?;)?)*
-                Ok(())
+                ClassTable::new(&self.traffic_classes).map(drop)
             }
         }
     };
@@ -148,6 +149,9 @@ define_config! {
     /// Most TCP connections of one session. It opens another only for concurrent streams that move over 200 MB/s on each,
     /// and has at most one for each worker thread of either node. Default: 8.
     max_connections_per_session: usize = 8, in 1..=64;
+    /// The weight of each traffic class, from 1 to 10,000. Classes share the node's CPU and link by weight. References
+    /// without a class belong to `default`, whose weight is 1 unless it is listed. At most 15 other classes. Default: empty.
+    traffic_classes: BTreeMap<String, u32> = BTreeMap::new();
     /// For tests and simulations: what each connection of a session must deliver in 40 ms before it opens another.
     #[doc(hidden)]
     #[serde(skip)]

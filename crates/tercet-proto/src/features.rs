@@ -22,6 +22,8 @@ bitflags::bitflags! {
         const CERTIFICATE_GROUPS = 1 << 11;
         /// The frame `Progress`.
         const CALL_PROGRESS = 1 << 22;
+        /// The frame `SelectableClasses`, and the class tag in a certificate's reference number.
+        const TRAFFIC_CLASSES = 1 << 23;
         /// The frame `Secondary`, and packets of the path kind `Secondary`.
         const SECONDARY_CONNECTIONS = 1 << 16;
         /// The frames `Preempt` and `Reopen`.

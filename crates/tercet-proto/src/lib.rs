@@ -36,6 +36,7 @@ mod text;
 mod time;
 mod timers;
 mod timings;
+mod traffic_class;
 mod transfer;
 mod uri;
 mod wire;
@@ -52,10 +53,11 @@ pub use lazy::RacyLazy;
 pub use log::*;
 pub use record::{Record, RecordReader};
 pub use rpc::*;
-pub use statistics::{Counters, MAX_NAME_BYTES, PeerStatistics, Statistics};
+pub use statistics::{ClassStatistics, ClassStatisticsMap, Counters, MAX_NAME_BYTES, PeerStatistics, Statistics};
 pub use text::{ParseError, redact_secrets};
 pub use time::Time;
 pub use timings::{Operation, TimingPhase, TimingSum, TimingTotals, Timings};
+pub use traffic_class::{ClassId, ClassSet, ClassTable, MAX_CLASSES, WeightedShares};
 pub use uri::Uri;
 
 /// The protocol version of this release. A handshake with a node that lacks it fails with `VersionMismatch`.

@@ -1,8 +1,9 @@
 //! Table sizes and counters of a node.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use derive_more::{Add, Sum};
+use derive_more::{Add, Deref, DerefMut, Sum};
 use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
 
@@ -53,6 +54,55 @@ pub struct Statistics {
     pub incoming_transfer_bytes: usize,
     /// References of this node that wait for the restart of their host.
     pub restoring_reference_count: usize,
+    /// The load of each traffic class. It is empty, and not serialized, unless the node has classes.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub classes: ClassStatisticsMap,
+}
+
+/// The statistics of a node's traffic classes, by name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deref, DerefMut, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct ClassStatisticsMap(pub(crate) BTreeMap<String, ClassStatistics>);
+
+impl std::ops::Add for ClassStatisticsMap {
+    type Output = Self;
+
+    fn add(mut self, other: Self) -> Self {
+        for (name, addend) in other.0 {
+            let entry = self.0.entry(name).or_default();
+            *entry = *entry + addend;
+        }
+        self
+    }
+}
+
+impl std::iter::Sum for ClassStatisticsMap {
+    fn sum<I: Iterator<Item = Self>>(maps: I) -> Self {
+        maps.fold(Self::default(), std::ops::Add::add)
+    }
+}
+
+/// The load of one traffic class on its host. Each `_count` is a gauge, and the others are totals since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Add, Serialize, Deserialize)]
+#[serde(default)]
+#[non_exhaustive]
+pub struct ClassStatistics {
+    /// References to this node's objects.
+    pub hosted_reference_count: usize,
+    /// Incoming calls that have not started.
+    pub queued_call_count: usize,
+    /// Sessions whose streams or large messages wait for this node's network link, counted once for each direction.
+    pub queued_transfer_count: usize,
+    /// Handlers started.
+    pub calls_handled: u64,
+    /// The microseconds for which handlers have run until they first waited.
+    pub handler_us: u64,
+    /// The microseconds for which those calls have waited to start.
+    pub queue_us: u64,
+    /// Bytes of streams and large messages sent.
+    pub transfer_bytes_sent: u64,
+    /// Bytes of streams and large messages received.
+    pub transfer_bytes_received: u64,
 }
 
 /// Totals since a node started.

@@ -254,6 +254,7 @@ impl NodeBuilder {
             addresses,
             local_address,
             config,
+            classes: endpoints[0].get_classes().clone(),
             telemetry,
             persistence,
             builtin_executor: Default::default(),

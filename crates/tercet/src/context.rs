@@ -40,6 +40,7 @@ pub struct Context {
     pub(crate) node: Node,
     pub(crate) request_id: RequestId,
     pub(crate) caller: NodeId,
+    pub(crate) class: tercet_proto::ClassId,
     pub(crate) metadata: Metadata,
     pub(crate) lifetime: CallLifetime,
 }
@@ -48,6 +49,11 @@ impl Context {
     /// Returns the authenticated ID of the calling node.
     pub fn caller(&self) -> NodeId {
         self.caller
+    }
+
+    /// Returns the name of the [traffic class](crate::Remote::select_class) in which the call runs, such as `default`.
+    pub fn traffic_class(&self) -> &str {
+        self.node.shared().settings.classes.get_name(self.class)
     }
 
     /// Returns the metadata that the caller and the interceptors have set.

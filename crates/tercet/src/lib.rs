@@ -161,10 +161,11 @@ pub use telemetry::{ParseTraceContextError, StreamTracker, TraceContext};
 ///
 pub use tercet_macros::interface;
 pub use tercet_proto::{
-    Address, CallError, Certificate, Config, ConfigError, Counters, Grant, Introduction, Limit, LimitError, NodeId,
-    NodeKey, ObjectId, ObjectKey, ObjectKeyError, Operation, PROTOCOL_VERSION, ParseError, Paths, PeerDescription,
-    PeerStatistics, QueueTimeout, ReferenceError, ReferenceState, RejectReason, RequestError, SessionError, Statistics,
-    StreamError, TimingPhase, TimingSum, TimingTotals, Timings, UnknownReason, Uri,
+    Address, CallError, Certificate, ClassStatistics, ClassStatisticsMap, Config, ConfigError, Counters, Grant,
+    Introduction, Limit, LimitError, NodeId, NodeKey, ObjectId, ObjectKey, ObjectKeyError, Operation, PROTOCOL_VERSION,
+    ParseError, Paths, PeerDescription, PeerStatistics, QueueTimeout, ReferenceError, ReferenceState, RejectReason,
+    RequestError, SessionError, Statistics, StreamError, TimingPhase, TimingSum, TimingTotals, Timings, UnknownReason,
+    Uri,
 };
 pub use value::Value;
 

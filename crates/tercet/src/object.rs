@@ -57,10 +57,10 @@ impl HostedObject {
         request: Request,
         lifetime: &mut Option<CallLifetime>,
     ) -> Result<Handler, RequestError> {
-        let Request { id, caller, method, message, deadline, metadata, .. } = request;
+        let Request { id, caller, class, method, message, deadline, metadata, .. } = request;
         let arguments = Received::new(node, message);
         let metadata = Metadata::decode(&metadata).map_err(RequestError::InvalidArguments)?;
-        let call = IncomingCall { id, node, method: &method, arguments, caller, metadata, deadline, lifetime };
+        let call = IncomingCall { id, node, method: &method, arguments, caller, class, metadata, deadline, lifetime };
         if !Observation::is_needed(node, &call.metadata) {
             return self.dispatch_call(call);
         }
@@ -143,6 +143,7 @@ pub struct IncomingCall<'a> {
     pub method: &'a str,
     arguments: Received,
     caller: NodeId,
+    class: tercet_proto::ClassId,
     metadata: Metadata,
     deadline: Option<Time>,
     /// Allocated only for handlers that can observe it.
@@ -160,7 +161,7 @@ impl IncomingCall<'_> {
 
     /// Creates the handler's context.
     pub fn into_context(self) -> Context {
-        let Self { id, node, caller, metadata, deadline, lifetime, .. } = self;
+        let Self { id, node, caller, class, metadata, deadline, lifetime, .. } = self;
         let lifetime = lifetime.get_or_insert_with(|| CallLifetime::new(node.shared(), deadline, false)).clone();
         let mut state = node.shared().lock();
         // Nothing observes a new lifetime yet, so this needs no other lock, and no later change can pass it.
@@ -168,7 +169,7 @@ impl IncomingCall<'_> {
             .handlers
             .register_lifetime(id, lifetime.clone())
             .inspect(|&change| lifetime.apply_change(node.shared(), change));
-        Context { node: node.clone(), request_id: id, caller, metadata, lifetime }
+        Context { node: node.clone(), request_id: id, caller, class, metadata, lifetime }
     }
 }
 

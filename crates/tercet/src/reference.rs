@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
-use tercet_proto::{Gift, GiftSource, Prerequisite, RacyLazy, ReferenceHandle, ReferenceId};
+use tercet_proto::{Gift, GiftClasses, GiftSource, Prerequisite, RacyLazy, ReferenceHandle, ReferenceId};
 
 use crate::attempt::Attempt;
 use crate::context::CallLifetime;
@@ -43,10 +43,11 @@ pub(crate) struct ReferenceOptions {
     /// The arguments that the host of a dynamic call must not ignore.
     pub must_understand: Vec<String>,
     pub grant: Grant,
-    /// Present if `grant` names a method that the interface lacks.
+    /// Present if `grant` names a method that the interface lacks, or the host refuses `classes`.
     pub grant_error: Option<Box<ReferenceError>>,
     pub revokers: Vec<Revoker>,
     pub is_lazy: bool,
+    pub classes: Option<Arc<GiftClasses>>,
     pub drain_delay: Option<Arc<DrainDelay>>,
 }
 
@@ -128,6 +129,16 @@ impl Reference {
         R::from_reference(Self { handle: self.handle.clone(), options: Some(options) })
     }
 
+    pub(crate) fn with_classes<R: Remote>(&self, change: impl FnOnce(&mut GiftClasses)) -> R {
+        let mut classes = self.options().classes.clone().unwrap_or_default();
+        change(Arc::make_mut(&mut classes));
+        let error = self.inspect(|mut handle| handle.check_classes(&classes)).err().map(Box::new);
+        self.with_options(|options| {
+            options.classes = Some(classes);
+            options.grant_error = options.grant_error.take().or(error);
+        })
+    }
+
     #[inline]
     pub(crate) fn options(&self) -> &ReferenceOptions {
         static DEFAULT: RacyLazy<ReferenceOptions> = RacyLazy::new(Default::default);
@@ -147,9 +158,9 @@ impl Reference {
     }
 
     pub(crate) fn to_gift(&self) -> Gift {
-        let ReferenceOptions { grant, revokers, is_lazy, .. } = self.options();
+        let ReferenceOptions { grant, revokers, is_lazy, classes, .. } = self.options();
         let revokers = revokers.iter().map(|revoker| revoker.0.id).collect();
-        Gift { reference: self.id(), grant: grant.clone(), revokers, is_lazy: *is_lazy }
+        Gift { reference: self.id(), grant: grant.clone(), revokers, is_lazy: *is_lazy, classes: classes.clone() }
     }
 
     /// Counts a gift, and returns the source that may be able to make it. It can take the partition's lock.

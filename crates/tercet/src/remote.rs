@@ -260,6 +260,42 @@ pub trait Remote: Clone + Send + Sync + 'static {
         self.as_reference().with_options(|options| options.is_lazy = true)
     }
 
+    /// Returns a clone whose gifts have the traffic class `name`, one of the host's
+    /// [`Config::traffic_classes`](crate::Config::traffic_classes). Onward gifts and returned references inherit it. It sends
+    /// nothing, and direct calls on the clone keep this reference's class.
+    ///
+    /// Only the host can select a class, and the holders of a publication that [allows](Self::allow_classes) it. Otherwise
+    /// passing or publishing the clone fails with [`ReferenceError::ClassNotSelectable`] or
+    /// [`ReferenceError::ClassesUnsupported`]. If this node cannot know that yet, the recipient's reference has the error.
+    ///
+    /// ```
+    #[doc = include_str!("../tests/doctest-prelude.txt")]
+    /// let config = Config::from_toml("traffic_classes = { interactive = 8 }")?;
+    /// let host = Node::builder().config(config).listen("127.0.0.1:0").start().await?;
+    /// let object = CounterRef::new(&host, AtomicU64::new(0));
+    /// let uri = host.publish("counter", &object.allow_classes(["interactive"]))?;
+    ///
+    /// let (scheduler, worker) = (Node::builder().start().await?, Node::builder().start().await?);
+    /// let counter: CounterRef = scheduler.connect(&uri).await?;
+    /// let certificate = counter.select_class("interactive").issue_certificate(worker.id()).await?;
+    /// worker.redeem::<CounterRef>(certificate).add(1).await?;
+    /// assert_eq!(host.statistics().classes["interactive"].calls_handled, 1);
+    /// # Ok(()) });
+    /// ```
+    #[must_use = "only gifts of the returned reference have the class"]
+    fn select_class(&self, name: &str) -> Self {
+        self.as_reference().with_classes(|classes| classes.select_class(name))
+    }
+
+    /// Returns a clone of a local object's reference whose holders may [select](Self::select_class) these traffic classes for
+    /// their gifts. So they may for the references that it returns to them. The recipients of their gifts may select none.
+    ///
+    /// Publish the clone, or pass it in a message. A certificate cannot carry the list.
+    #[must_use = "only holders of the returned reference may select the classes"]
+    fn allow_classes(&self, names: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        self.as_reference().with_classes(|classes| classes.allow_classes(names.into_iter().map(Into::into).collect()))
+    }
+
     /// Returns a clone, and a handle that revokes every gift made through that clone.
     ///
     /// See [`Revoker`] for an example.

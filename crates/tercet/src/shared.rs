@@ -16,7 +16,9 @@ use tercet_proto::{
 use tokio::sync::{Notify, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
-use crate::driver::{ConnectionState, Executor, Gates, Handlers, Mailbox, ObjectTable, deliver_final_events};
+use crate::driver::{
+    ClassScheduler, ConnectionState, Executor, Gates, Handlers, Mailbox, NodeLoad, ObjectTable, deliver_final_events,
+};
 use crate::log_writer::write_on_thread;
 use crate::node::WeakNode;
 use crate::partition_lock::PartitionLock;
@@ -52,6 +54,7 @@ pub(crate) struct Settings {
     pub addresses: Vec<Address>,
     pub local_address: Option<SocketAddr>,
     pub config: Config,
+    pub classes: tercet_proto::ClassTable,
     pub telemetry: Telemetry,
     pub persistence: Option<Arc<crate::persistence::Persistence>>,
     pub builtin_executor: std::sync::OnceLock<Box<dyn crate::builtin::BuiltinExecutor>>,
@@ -78,7 +81,12 @@ impl Shared {
     pub(crate) fn create_partitions(endpoints: Vec<Endpoint>, settings: Settings, runtime: Executor) -> Vec<Arc<Self>> {
         let (settings, objects, stopped) = (Arc::new(settings), ObjectTable::default(), CancellationToken::new());
         let gates = Arc::new(Gates::new(&runtime));
-        let create_partition = |(mailbox, endpoint)| {
+        let (table, spare_thread_count) =
+            (endpoints[0].get_classes(), runtime.thread_count.saturating_sub(endpoints.len()));
+        let node_load = table.is_enabled().then(|| Arc::new(NodeLoad::new(table.list_classes(), spare_thread_count)));
+        let create_partition = |(mailbox, endpoint): (Mailbox, Endpoint)| {
+            let create_scheduler = |load| ClassScheduler::new(endpoint.get_classes(), load, mailbox.partition_index);
+            let handlers = Handlers::new(node_load.clone().map(create_scheduler));
             let state = State {
                 endpoint,
                 is_stopped: false,
@@ -87,7 +95,7 @@ impl Shared {
                 reference_waiters: FxHashMap::default(),
                 revocations: FxHashMap::default(),
                 objects: objects.clone(),
-                handlers: Handlers::default(),
+                handlers,
                 stream_wakers: FxHashMap::default(),
                 timing_observers: TimingObservers::default(),
                 connections: FxHashMap::default(),

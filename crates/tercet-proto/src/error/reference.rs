@@ -112,6 +112,20 @@ define_error! {
         /// Only a node with a state directory can host a persistent object.
         #[error("the node was started without `state_directory`")]
         36 => NoStateDirectory,
+        /// The host lacks the traffic class, or the giver's publication does not list it.
+        #[error(
+            "cannot select traffic class {class:?}: the host's `traffic_classes` and the giver's publication allow \
+             only {selectable:?}"
+        )]
+        48 => ClassNotSelectable {
+            /// The class that the giver has named.
+            class: String,
+            /// The classes that the giver may select.
+            selectable: Vec<String>,
+        },
+        /// The host runs a release without traffic classes.
+        #[error("cannot select traffic class {0:?}: the host runs a release of Tercet without traffic classes")]
+        49 => ClassesUnsupported(String),
     }
 }
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::ids::{Fence, ReferenceNumber, RevokerId, Serial};
+use super::classes::TaggedReference;
+use super::ids::{Fence, RevokerId, Serial};
 use crate::config::{KIB, MAX_WORMHOLE_BYTES};
 use crate::crypto::{self, Secret, TAG_BYTES};
 use crate::text::{self, BASE32, FORMAT_VERSION, ParseError, serde_as_text};
@@ -46,7 +47,7 @@ pub(super) struct Claims {
     /// The host's ID of its session with the giver.
     pub issuer: SessionId,
     /// The giver's reference in that session.
-    pub reference: ReferenceNumber,
+    pub reference: TaggedReference,
     pub recipient: NodeId,
     pub serial: Serial,
     pub fence: Fence,

@@ -4,7 +4,8 @@
 //! so any subset can be presented, and the host judges each member as it does a lone certificate.
 
 use super::certificate::Claims;
-use super::ids::{Fence, ReferenceNumber, RevokerId, Serial};
+use super::classes::TaggedReference;
+use super::ids::{Fence, RevokerId, Serial};
 use crate::crypto::Secret;
 use crate::wire::wire_struct;
 use crate::{Certificate, Grant, ObjectId};
@@ -25,7 +26,7 @@ wire_struct!(CertificateGroup { first, siblings <= MAX_SIBLINGS });
 #[derive(Clone)]
 pub(super) struct Member {
     pub object_number: u64,
-    pub reference: ReferenceNumber,
+    pub reference: TaggedReference,
     pub serial: Serial,
     pub fence: Fence,
     pub grant: Grant,

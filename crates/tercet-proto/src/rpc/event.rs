@@ -1,10 +1,11 @@
 //! The values that the RPC layer exchanges with its driver.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::ids::{CallId, LocalObjectId, ReferenceId, RequestId, RevokerId};
-use crate::{CallError, Grant, NodeId, ReferenceError, StreamId, Time, Timings};
+use crate::{CallError, ClassId, GiftClasses, Grant, NodeId, ReferenceError, StreamId, Time, Timings};
 
 /// The name of a method, at most 255 bytes.
 pub type MethodName = compact_str::CompactString;
@@ -20,11 +21,13 @@ pub struct Gift {
     pub revokers: Vec<RevokerId>,
     /// Whether the recipient redeems a certificate only at its first use, or after half of its TTL.
     pub is_lazy: bool,
+    /// Absent if the gift inherits its traffic class.
+    pub classes: Option<Arc<GiftClasses>>,
 }
 
 impl From<ReferenceId> for Gift {
     fn from(reference: ReferenceId) -> Self {
-        Self { reference, grant: Grant::new(), revokers: Vec::new(), is_lazy: false }
+        Self { reference, grant: Grant::new(), revokers: Vec::new(), is_lazy: false, classes: None }
     }
 }
 
@@ -119,6 +122,8 @@ pub struct Request {
     pub object: LocalObjectId,
     /// The caller's authenticated identity.
     pub caller: NodeId,
+    /// The traffic class in which the call runs.
+    pub class: ClassId,
     /// The called method.
     pub method: MethodName,
     /// The arguments.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::call_terms::CallTerms;
 use super::certificate::Claims;
 use super::certificate_group::Siblings;
+use super::classes::ClassNames;
 use super::ids::{CallName, DependencyRelease, PlaceholderNumber, Position, ReferenceNumber, Serial};
 use super::message::{Descriptor, MAX_ENCODED_MESSAGE_BYTES, Message};
 use crate::config::KIB;
@@ -165,6 +166,8 @@ define_wire_enum! {
         100 => RestartCancelled,
         /// The call's handler has advanced, which restarts a timeout that is no fixed deadline.
         110 => Progress(call: CallName),
+        /// Precedes the `Confirm` of a reference whose holder may select a further class. It replaces the earlier list.
+        112 => SelectableClasses(names: ClassNames),
     }
 }
 

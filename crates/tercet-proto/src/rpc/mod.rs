@@ -19,6 +19,7 @@
 mod call_terms;
 mod certificate;
 mod certificate_group;
+mod classes;
 mod endpoint;
 mod event;
 mod frame;
@@ -38,6 +39,7 @@ mod spare;
 pub(crate) mod tests;
 
 pub use self::certificate::Certificate;
+pub use self::classes::GiftClasses;
 pub use self::endpoint::{
     ConnectionHandle, Deliveries, Endpoint, ReferenceHandle, RequestHandle, StreamHandle, WeakObject,
 };

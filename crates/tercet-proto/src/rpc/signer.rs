@@ -4,6 +4,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use super::certificate::{Claims, HostAddresses};
+use super::classes::TaggedReference;
 use super::frame::{IssueHistory, IssuedCertificates};
 use super::holder::FencedGift;
 use super::ids::{ReferenceNumber, Serial};
@@ -11,6 +12,7 @@ use super::node::lock;
 use crate::crypto::Secret;
 use crate::handshake::SessionInfo;
 use crate::identity::Incarnation;
+use crate::traffic_class::ClassTag;
 use crate::{Certificate, Config, Features, NodeId, ObjectId, SessionId, Time};
 
 /// What one recipient adds to the estimate of the host's delay: a handshake, if a hundred givers do the same.
@@ -102,7 +104,10 @@ impl Signer {
         let claims = Claims {
             object: ObjectId { host: self.host, incarnation: self.incarnation, number: subject.object_number },
             issuer: self.issuer,
-            reference: subject.reference,
+            reference: TaggedReference::new(
+                subject.reference,
+                gift.classes.as_ref().map_or(ClassTag::NONE, |own| own.get_tag()),
+            ),
             recipient,
             serial,
             fence: *fence,

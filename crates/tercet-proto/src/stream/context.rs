@@ -11,7 +11,7 @@ use crate::memory::MemoryAccount;
 use crate::packet::ChannelId;
 use crate::timers::PROBE_INTERVAL;
 use crate::transfer::{Direction, TransferScheduler, Usage};
-use crate::{Limit, LimitError, Time};
+use crate::{ClassId, ClassSet, Limit, LimitError, Time};
 
 pub(crate) struct StreamContext<'a, 'l> {
     pub link: &'a mut LinkHandle<'l>,
@@ -43,24 +43,41 @@ impl StreamContext<'_, '_> {
         self.account.check(new_bytes)
     }
 
+    /// Removes from `classes` the one whose transfers the session serves next.
+    #[inline]
+    pub(super) fn pop_class(&mut self, direction: Direction, classes: &mut ClassSet) -> Option<ClassId> {
+        let select_class = |scheduler: &mut TransferScheduler, _, key| scheduler.select_class(key, *classes);
+        let selected = classes.is_mixed().then(|| self.update_scheduler(direction, select_class)?).flatten();
+        selected.or(classes.first()).inspect(|&class| *classes = classes.exclude(class))
+    }
+
     /// Returns how many bytes a transfer may take, of which `remaining_bytes` are left. If none, the session advances
     /// again once it has an allowance.
-    pub(super) fn poll_allowance(&mut self, direction: Direction, remaining_bytes: Option<u64>) -> usize {
+    pub(super) fn poll_allowance(
+        &mut self,
+        direction: Direction,
+        class: ClassId,
+        remaining_bytes: Option<u64>,
+    ) -> usize {
         if self.would_waste_allowance(direction) {
             return 0;
         }
-        self.update_scheduler(direction, |scheduler, now, key| scheduler.poll_allowance(now, key, remaining_bytes))
-            .unwrap_or(usize::MAX)
+        self.update_scheduler(direction, |scheduler, now, key| {
+            scheduler.poll_class_allowance(now, key, class, remaining_bytes)
+        })
+        .unwrap_or(usize::MAX)
     }
 
     /// Takes up to `demand` bytes of the session's allowance, and returns their number.
     pub(super) fn take_allowance(
         &mut self,
         direction: Direction,
+        class: ClassId,
         demand: usize,
         remaining_bytes: Option<u64>,
     ) -> usize {
-        let byte_count = if demand == 0 { 0 } else { demand.min(self.poll_allowance(direction, remaining_bytes)) };
+        let byte_count =
+            if demand == 0 { 0 } else { demand.min(self.poll_allowance(direction, class, remaining_bytes)) };
         if byte_count > 0 {
             self.update_scheduler(direction, |scheduler, now, key| scheduler.consume_allowance(now, key, byte_count));
         }
@@ -71,6 +88,7 @@ impl StreamContext<'_, '_> {
     pub(super) fn take_payload_allowance(
         &mut self,
         direction: Direction,
+        class: ClassId,
         demand: usize,
         remaining_bytes: usize,
     ) -> usize {
@@ -78,11 +96,11 @@ impl StreamContext<'_, '_> {
             return 0;
         }
         let has_own_share =
-            self.update_scheduler(direction, |scheduler, now, key| scheduler.admit_payload(now, key, demand));
+            self.update_scheduler(direction, |scheduler, now, key| scheduler.admit_payload(now, key, class, demand));
         // Beyond that share, a higher rank would leave nothing to short streams.
         let rank =
             if has_own_share == Some(true) { Some(remaining_bytes as u64) } else { rank_payload(remaining_bytes) };
-        self.take_allowance(direction, demand, rank)
+        self.take_allowance(direction, class, demand, rank)
     }
 
     /// A suspect peer would waste the share of others, and so would one that receives nothing. Its session advances once it

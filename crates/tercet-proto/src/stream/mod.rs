@@ -27,7 +27,7 @@ pub(crate) use self::session::Streams;
 pub(crate) use self::table::StreamTable;
 use crate::config::KIB;
 use crate::link::ChannelKey;
-use crate::{StreamError, Time, Timings};
+use crate::{ClassId, StreamError, Time, Timings};
 
 /// An estimate of the table entries and the task behind one end of a stream.
 pub(crate) const STREAM_OVERHEAD_BYTES: usize = KIB;
@@ -51,6 +51,8 @@ pub(crate) struct StreamTerms {
     pub timeout: Duration,
     /// Twice the number of the called reference, plus one at the host.
     pub queue: u64,
+    /// At the host, that of the called reference.
+    pub class: ClassId,
 }
 
 pub(crate) enum ChannelKind {

@@ -3,7 +3,7 @@
 //! A payload is a stream whose source is in memory. It takes the initial credit for all of its bytes or for none, and does
 //! not wait for the session's streams.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, ready};
 
 use bytes::Bytes;
@@ -15,9 +15,10 @@ use crate::deficit::Deficit;
 use crate::link::Backlog;
 use crate::memory::Category;
 use crate::packet::ChannelId;
+use crate::traffic_class::ClassQueues;
 use crate::transfer::Direction::Outgoing;
 use crate::transfer::MAX_UNSCHEDULED_BYTES;
-use crate::{Limit, LimitError};
+use crate::{ClassId, ClassSet, Limit, LimitError};
 
 /// Sources are read while the session has fewer unsent bytes.
 const READ_AHEAD_BYTES: usize = 512 * KIB;
@@ -30,12 +31,14 @@ const MIN_READ_BYTES: usize = 4 * KIB;
 pub(super) struct Senders {
     channels: ChannelMap<Sender>,
     /// Streams that have credit and wait for the link to send or free bytes. It can name closed streams.
-    waiters: VecDeque<ChannelId>,
+    waiters: ClassQueues<ChannelId>,
     payloads: BTreeMap<ChannelId, PayloadKind>,
     /// The link's channel for each payload that was preempted. Frames still name its first one.
     reopened: BTreeMap<ChannelId, ChannelId>,
     /// The payloads with unused credit.
     writable_payloads: BTreeSet<ChannelId>,
+    /// Includes the traffic classes of all payloads.
+    payload_classes: ClassSet,
     /// The payloads whose last byte was written since the last advance of the session.
     pub written_payloads: Vec<ChannelId>,
     /// The length of the payloads that are results.
@@ -53,6 +56,7 @@ pub(super) struct Senders {
 #[derive(Default)]
 struct Sender {
     id: StreamId,
+    class: ClassId,
     offset: u64,
     expected_length: Option<u64>,
     /// Absent while the channel uses the initial credit. It is 0 from the `Blocked` frame until the first `Credit`.
@@ -77,15 +81,23 @@ enum Source {
 }
 
 impl Senders {
-    pub fn insert_stream(&mut self, channel: ChannelId, id: StreamId, expected_length: Option<u64>) {
-        self.channels.insert(channel, Sender { id, expected_length, ..Sender::default() });
+    pub fn insert_stream(&mut self, channel: ChannelId, id: StreamId, class: ClassId, expected_length: Option<u64>) {
+        self.channels.insert(channel, Sender { id, class, expected_length, ..Sender::default() });
     }
 
-    pub fn insert_payload(&mut self, context: &mut StreamContext, channel: ChannelId, bytes: Bytes, kind: PayloadKind) {
+    pub fn insert_payload(
+        &mut self,
+        context: &mut StreamContext,
+        channel: ChannelId,
+        class: ClassId,
+        bytes: Bytes,
+        kind: PayloadKind,
+    ) {
         let (length, expected_length) = (bytes.len(), Some(bytes.len() as u64));
         let has_credit = length <= self.count_initial_credit(self.usage()) && !context.link.is_peer_congested();
         let (limit, source) = ((!has_credit).then_some(0), Source::Payload(bytes));
-        self.channels.insert(channel, Sender { expected_length, limit, source, ..Sender::default() });
+        self.channels.insert(channel, Sender { class, expected_length, limit, source, ..Sender::default() });
+        self.payload_classes.insert(class);
         self.payloads.insert(channel, kind);
         self.result_bytes += if kind == PayloadKind::Arguments { 0 } else { length };
         _ = context.link.update_sender().map(|sender| sender.mark_payload(channel));
@@ -167,7 +179,9 @@ impl Senders {
                 (0, 0) => Source::Idle,
                 (0, _) => Source::Queued,
             };
-            self.waiters.extend((stream.source == Source::Queued).then_some(channel));
+            if stream.source == Source::Queued {
+                self.waiters.push(stream.class, channel);
+            }
         });
         if capacity > 0 { Poll::Ready(capacity) } else { context.table.suspend(id) }
     }
@@ -212,7 +226,7 @@ impl Senders {
                 sender.limit = Some(limit);
                 if sender.source == Source::Idle {
                     sender.source = Source::Queued;
-                    self.waiters.push_back(channel);
+                    self.waiters.push(sender.class, channel);
                 }
                 return false;
             };
@@ -289,11 +303,18 @@ impl Senders {
 
     /// Lets the waiting streams write, in order. `held` is what the link holds for all of the streams.
     fn wake_streams(&mut self, context: &mut StreamContext, held: Backlog) {
-        while let Some(&channel) = self.waiters.front()
+        let mut classes = self.waiters.get_classes();
+        while let Some(class) = context.pop_class(Outgoing, &mut classes) {
+            self.wake_class(context, class, held);
+        }
+    }
+
+    fn wake_class(&mut self, context: &mut StreamContext, class: ClassId, held: Backlog) {
+        while let Some(channel) = { self.waiters.iter_class(class).next().copied() }
             && let room @ 1.. = self.compute_room(context, held)
-            && context.poll_allowance(Outgoing, self.find_shortest_remainder()) > 0
+            && context.poll_allowance(Outgoing, class, self.find_shortest_remainder(class)) > 0
         {
-            self.waiters.pop_front();
+            self.waiters.pop(class);
             let Some(stream) = self.channels.get(channel).filter(|stream| stream.source == Source::Queued) else {
                 continue;
             };
@@ -306,10 +327,18 @@ impl Senders {
 
     /// Writes the bytes of payloads that have credit, as far as the session's allowance covers them.
     fn write_payloads(&mut self, context: &mut StreamContext) {
-        while let Some(&channel) = self.writable_payloads.first()
+        let mut classes = if self.writable_payloads.is_empty() { ClassSet::EMPTY } else { self.payload_classes };
+        while let Some(class) = context.pop_class(Outgoing, &mut classes) {
+            self.write_class_payloads(context, class);
+        }
+    }
+
+    fn write_class_payloads(&mut self, context: &mut StreamContext, class: ClassId) {
+        while let Some(&channel) =
+            self.writable_payloads.iter().find(|&&id| self.channels.get(id).is_some_and(|own| own.class == class))
             && let Some(&Sender { source: Source::Payload(ref bytes), offset, limit, .. }) = self.channels.get(channel)
             && let (start, end) = (offset as usize, limit.map_or(bytes.len(), |limit| limit as usize))
-            && let length @ 1.. = context.take_payload_allowance(Outgoing, end - start, bytes.len() - start)
+            && let length @ 1.. = context.take_payload_allowance(Outgoing, class, end - start, bytes.len() - start)
         {
             _ = context.link.schedule().map(|(link, transport)| link.prepare_payload(transport, bytes.len() - start));
             self.written_payloads.extend((start + length == bytes.len()).then_some(channel));
@@ -382,8 +411,8 @@ impl Senders {
     }
 
     /// Considers only the first few waiting streams, since a session can have thousands.
-    fn find_shortest_remainder(&self) -> Option<u64> {
-        self.waiters.iter().take(4).filter_map(|&channel| self.channels.get(channel)?.find_remainder()).min()
+    fn find_shortest_remainder(&self, class: ClassId) -> Option<u64> {
+        self.waiters.iter_class(class).take(4).filter_map(|&channel| self.channels.get(channel)?.find_remainder()).min()
     }
 }
 
@@ -415,11 +444,12 @@ impl Sender {
     fn take_allowance(&self, context: &mut StreamContext, demand: usize) -> usize {
         let remainder = self.find_remainder();
         let demand = remainder.unwrap_or(u64::MAX).saturating_add(1).min(demand as u64) as usize;
-        if is_scheduled(remainder) { context.take_allowance(Outgoing, demand, remainder) } else { demand }
+        if is_scheduled(remainder) { context.take_allowance(Outgoing, self.class, demand, remainder) } else { demand }
     }
 
     fn write(&mut self, context: &mut StreamContext, channel: ChannelId, bytes: Bytes) {
         self.offset += bytes.len() as u64;
+        context.table.record_class_bytes(self.class, Outgoing, bytes.len());
         context.write_channel(channel, bytes, self.offset.max(self.expected_length.unwrap_or(0)));
     }
 }

@@ -11,7 +11,7 @@ use super::channels::Channels;
 use super::lengths::DeclaredLengths;
 use super::{PayloadKind, StreamContext, StreamEvent, StreamFrame, StreamId, StreamTerms};
 use crate::packet::ChannelId;
-use crate::{StreamError, Time, Timings};
+use crate::{ClassId, StreamError, Time, Timings};
 
 /// Each channel has an owner of type `T`. [`Self::advance`] must follow any batch of other operations.
 #[derive(smart_default::SmartDefault)]
@@ -46,8 +46,8 @@ impl<T: 'static> Streams<T> {
         channels.clocks.insert(key, is_payload, context.link.now());
         let result = context.table.open(id, context.link.key(), key).and_then(|expected_length| {
             match kind {
-                SendStream(_) => channels.send.insert_stream(channel, id, expected_length),
-                SendPayload(bytes, kind) => channels.send.insert_payload(context, channel, bytes, kind),
+                SendStream(_) => channels.send.insert_stream(channel, id, terms.class, expected_length),
+                SendPayload(bytes, kind) => channels.send.insert_payload(context, channel, terms.class, bytes, kind),
                 RecvStream => {
                     let length = self.declared_lengths.as_ref().and_then(|lengths| lengths.find_length(channel));
                     self.declared_lengths.take_if(|lengths| lengths.is_used_up(self.recv_channel_count));
@@ -61,6 +61,9 @@ impl<T: 'static> Streams<T> {
                     let kind = if is_at_host { PayloadKind::Arguments } else { PayloadKind::Result };
                     channels.recv.insert_payload(channel, id, kind, length);
                 }
+            }
+            if key == Recv(channel) && terms.class != ClassId::DEFAULT {
+                channels.recv.set_class(channel, terms.class);
             }
             Ok(())
         });
@@ -200,6 +203,13 @@ impl<T: 'static> Streams<T> {
             channels.parked.insert(channel);
         } else if channels.parked.remove(&channel) {
             channels.progress.record_consumption(key, context.link.now());
+        }
+    }
+
+    /// Moves an incoming stream or payload to another traffic class.
+    pub fn set_class(&mut self, context: &mut StreamContext, id: StreamId, class: ClassId) {
+        if let Some((channels, Recv(channel))) = self.find(context, id) {
+            channels.recv.set_class(channel, class);
         }
     }
 

@@ -9,7 +9,8 @@ use slotmap::SlotMap;
 use super::buffer::RecvBuffer;
 use super::{ChannelKey, StreamId};
 use crate::io::SessionKey;
-use crate::{StreamError, Timings};
+use crate::transfer::Direction;
+use crate::{ClassId, MAX_CLASSES, StreamError, Timings};
 
 /// The operations that [`Streams`](super::Streams) also has are for streams without a session.
 #[derive(Default)]
@@ -18,6 +19,8 @@ pub(crate) struct StreamTable {
     ready: VecDeque<StreamId>,
     /// The watched streams that have ended.
     ended: VecDeque<(StreamId, Timings)>,
+    /// The bytes that streams and payloads have moved, by traffic class and direction.
+    class_bytes: [[u64; 2]; MAX_CLASSES],
 }
 
 struct Handle {
@@ -63,6 +66,14 @@ impl StreamTable {
             is_costly: false,
             is_self_contained: false,
         })
+    }
+
+    pub fn get_class_bytes(&self, class: ClassId, direction: Direction) -> u64 {
+        self.class_bytes[class.get_index()][direction as usize]
+    }
+
+    pub(super) fn record_class_bytes(&mut self, class: ClassId, direction: Direction, byte_count: usize) {
+        self.class_bytes[class.get_index()][direction as usize] += byte_count as u64;
     }
 
     pub fn mark_costly(&mut self, id: StreamId) {

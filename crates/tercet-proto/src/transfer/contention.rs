@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use crate::Time;
 use crate::io::SessionKey;
+use crate::{ClassId, Time};
 
 /// The sessions with an open transfer, and those with any recent bulk data, that need no schedule.
 pub(super) const MAX_UNSCHEDULED_TRANSFERS: usize = 4;
@@ -29,6 +29,9 @@ pub(super) struct Contention {
     sessions: [(Time, SessionName); MAX_UNSCHEDULED_SESSIONS + 1],
     /// When the latest sessions that peers have opened stop being new, in ascending order.
     new_sessions: [Time; MAX_UNSCHEDULED_NEW_SESSIONS + 1],
+    /// The two traffic classes that have last had transfers, in ascending order of the time until which they count. Only a
+    /// schedule applies their weights.
+    classes: [(Time, ClassId); 2],
 }
 
 impl Contention {
@@ -45,10 +48,16 @@ impl Contention {
         }
     }
 
+    pub fn record_class(&mut self, now: Time, class: ClassId) {
+        self.classes[usize::from(self.classes[1].1 == class)] = (now + TRANSFER_PERIOD, class);
+        self.classes.sort();
+    }
+
     /// Returns until when transfers need grants.
     pub fn find_end(&self) -> Time {
         let unscheduled_count = if self.schedules_all { 0 } else { MAX_UNSCHEDULED_TRANSFERS };
         let transfer_expiry = self.sessions[MAX_UNSCHEDULED_SESSIONS - unscheduled_count].0;
-        self.sessions[0].0.max(self.new_sessions[0]).max(transfer_expiry.saturating_sub(MESSAGE_PERIOD))
+        let end = self.sessions[0].0.max(self.new_sessions[0]).max(transfer_expiry.saturating_sub(MESSAGE_PERIOD));
+        end.max(self.classes[0].0)
     }
 }

@@ -6,8 +6,8 @@ use super::exemption::{EXEMPTION_AGE, Exemption, MIN_EXEMPT_BYTES};
 use super::lengths::RecentLengths;
 use super::pacer::PacerStatus;
 use super::rate::MAX_QUEUE_DEPTH;
-use crate::Time;
 use crate::time::Timer;
+use crate::{ClassId, Time};
 
 /// A flow that is slower than this keeps the priority of a new one.
 const TRICKLE_BYTES_PER_MILLISECOND: u64 = 64;
@@ -52,6 +52,9 @@ pub(super) struct Flow {
     pub request: Option<Request>,
     /// Its entry in the queue.
     pub priority: Option<Priority>,
+    /// The same for further traffic classes. They end with `request`, and the session repeats them.
+    pub other_requests: Vec<Request>,
+    pub other_priorities: Vec<Priority>,
     pub round_trip: Duration,
     pub timer: Timer,
     /// While it is present, the flow is no part of the node's measurements and limits.
@@ -62,6 +65,8 @@ pub(super) struct Flow {
 pub(super) struct Grant {
     /// The part that was not refunded.
     pub byte_count: usize,
+    /// The only class that may use `allowance`.
+    pub class: ClassId,
     /// It came from the share of the oldest flows.
     pub is_by_age: bool,
     /// It continued the chunk that an earlier grant had begun.
@@ -76,6 +81,7 @@ pub(super) struct Request {
     /// The rest of the flow's shortest transfer.
     remaining_bytes: u64,
     pub is_predicted: bool,
+    class: ClassId,
 }
 
 /// The lowest is served first.
@@ -85,6 +91,7 @@ pub(super) struct Priority {
     pub saturation: u8,
     pub remaining_bytes: u64,
     started_at: Time,
+    pub class: ClassId,
 }
 
 impl Flow {
@@ -102,8 +109,9 @@ impl Flow {
         }
     }
 
-    pub fn count_allowance(&self) -> usize {
-        self.allowance.saturating_add(self.exemption.as_ref().map_or(0, |exemption| exemption.allowance))
+    pub fn count_allowance(&self, class: ClassId) -> usize {
+        let allowance = if class == self.last_grant.class { self.allowance } else { 0 };
+        allowance.saturating_add(self.exemption.as_ref().map_or(0, |exemption| exemption.allowance))
     }
 
     pub fn consume_allowance(&mut self, byte_count: usize) {
@@ -131,21 +139,33 @@ impl Flow {
     }
 
     /// Without `remaining_bytes`, the flow's priority follows the prediction of `lengths`.
-    pub fn request_grant(&mut self, remaining_bytes: Option<u64>, lengths: &RecentLengths) {
+    pub fn request_grant(&mut self, class: ClassId, remaining_bytes: Option<u64>, lengths: &RecentLengths) {
+        self.select_request(class);
         let predicted = || lengths.compute_rank(self.transferred_bytes + self.prepaid_bytes as u64);
         let request = Request {
             remaining_bytes: remaining_bytes.unwrap_or_else(predicted),
             is_predicted: remaining_bytes.is_none(),
+            class,
         };
         self.request =
             Some(self.request.filter(|earlier| !earlier.is_predicted).map_or(request, |earlier| earlier.min(request)));
     }
 
+    /// Makes `request` the one of `class`.
+    pub fn select_request(&mut self, class: ClassId) {
+        if let Some(other) = self.request.take_if(|request| request.class != class) {
+            let index = self.other_requests.iter().position(|request| request.class == class);
+            self.request = index.map(|index| self.other_requests.swap_remove(index));
+            self.other_requests.push(other);
+        }
+    }
+
     /// Ends its request. It counts as running for at most `lifetime` and two round trips.
     pub fn receive_grant(&mut self, now: Time, byte_count: usize, is_by_age: bool, lifetime: Duration) {
-        let is_for_held_bytes = self.is_finishing_chunk();
+        let is_for_held_bytes = self.request.is_some_and(|request| self.is_finishing_chunk(request));
         self.last_grant = Grant {
             byte_count,
+            class: self.request.map_or(ClassId::DEFAULT, |request| request.class),
             is_by_age: is_by_age || (is_for_held_bytes && self.last_grant.is_by_age),
             is_for_held_bytes,
             time: now,
@@ -165,8 +185,8 @@ impl Flow {
     }
 
     /// In the fallback a backlog is expected, unless it lasts.
-    pub fn compute_priority(&self, status: &PacerStatus) -> Option<Priority> {
-        let Request { remaining_bytes, is_predicted } = self.request?;
+    pub fn compute_priority(&self, request: Request, status: &PacerStatus) -> Priority {
+        let Request { remaining_bytes, is_predicted, class } = request;
         let mut max_charged_bytes = status.max_flow_bytes.max(MIN_FLOW_LIMIT_BYTES);
         if !is_predicted && !status.is_fallback {
             let seconds = self.round_trip.saturating_sub(MAX_QUEUE_DEPTH).as_secs_f64();
@@ -178,13 +198,14 @@ impl Flow {
             self.charged_bytes / max_charged_bytes
         };
         let saturation = multiple.min(MAX_SATURATION.into()) as u8;
-        let remaining_bytes = if self.is_finishing_chunk() { self.held_bytes as u64 } else { remaining_bytes };
-        Some(Priority { saturation, remaining_bytes, started_at: self.started_at })
+        let remaining_bytes = if self.is_finishing_chunk(request) { self.held_bytes as u64 } else { remaining_bytes };
+        Priority { saturation, remaining_bytes, started_at: self.started_at, class }
     }
 
     /// Whether it ranks by the rest of its chunk, so that it holds no memory during a longer wait.
-    fn is_finishing_chunk(&self) -> bool {
-        self.request.is_some_and(|request| (1..request.remaining_bytes).contains(&(self.held_bytes as u64)))
+    fn is_finishing_chunk(&self, request: Request) -> bool {
+        // The chunk of another class must not limit the grant.
+        request.class == self.last_grant.class && (1..request.remaining_bytes).contains(&(self.held_bytes as u64))
     }
 
     /// A grant for held bytes earns no priority for further ones, which the session's other streams may have read.

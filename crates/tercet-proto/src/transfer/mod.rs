@@ -7,11 +7,13 @@
 mod age_share;
 mod base_delay;
 mod capacity;
+mod class_share;
 mod concurrency;
 mod contention;
 mod exemption;
 mod fallback;
 mod flow;
+mod flow_order;
 mod foreign_delay;
 mod lengths;
 mod one_way_delay;
@@ -31,7 +33,7 @@ use self::one_way_delay::OneWayDelays;
 pub(crate) use self::scheduler::TransferScheduler;
 use crate::config::KIB;
 use crate::io::SessionKey;
-use crate::{Address, Time};
+use crate::{Address, ClassId, ClassTable, Time};
 
 /// A session that moves fewer bytes at once does not contend for the link.
 pub(crate) const MIN_BULK_BYTES: usize = KIB;
@@ -88,6 +90,11 @@ impl Transfers {
         let schedulers = [Direction::Outgoing, Direction::Incoming]
             .map(|direction| TransferScheduler::new(direction, link_mbit_per_s));
         Self { schedulers, own_addresses: addresses.iter().filter_map(find_ip).chain(localhost).collect() }
+    }
+
+    /// Must precede [`Self::create_partition`].
+    pub fn set_classes(&mut self, table: &ClassTable) {
+        self.schedulers.iter_mut().for_each(|scheduler| scheduler.set_classes(table));
     }
 
     /// Creates the schedulers of another partition, which share the node's rates.
@@ -157,6 +164,10 @@ impl Transfers {
 
     pub fn count_queued(&self) -> usize {
         self.schedulers.iter().map(TransferScheduler::queue_length).sum()
+    }
+
+    pub fn count_queued_in_class(&self, class: ClassId) -> usize {
+        self.schedulers.iter().map(|scheduler| scheduler.count_queued_in_class(class)).sum()
     }
 
     pub fn remove_session(&mut self, now: Time, key: SessionKey) {

@@ -1,28 +1,26 @@
 //! The order in which one partition's sessions use one direction of the node's link.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-
-use super::age_share::AgeShare;
+use super::class_share::ClassShare;
 use super::concurrency::ConcurrencyLimit;
 use super::contention::{MESSAGE_PERIOD, TRANSFER_PERIOD};
 use super::exemption::{EXEMPTION_INTERVAL, Exemption};
-use super::flow::{Flow, MAX_SATURATION, Priority};
+use super::flow::Flow;
+use super::flow_order::{FlowOrder, Flows};
 use super::lengths::RecentLengths;
 use super::pacer::{FALLBACK_GRANT_BYTES, Pacer, PacerStatus, Reservation};
 use super::probe::{MIN_PROBED_RATE, Probe};
 use super::rate::Observations;
 use super::{Direction, MAX_UNSCHEDULED_BYTES, MIN_BULK_BYTES, Usage};
-use crate::Time;
 use crate::config::KIB;
 use crate::io::SessionKey;
 use crate::time::{Timer, TimerSet};
 use crate::timers::TIMER_GRANULARITY;
+use crate::{ClassId, ClassSet, ClassTable, Time};
 
 /// A longer queue shows that the link is congested.
 const MAX_SHORT_QUEUE_LENGTH: usize = 2;
@@ -60,9 +58,8 @@ pub(crate) struct TransferScheduler {
     pub(super) concurrency: ConcurrencyLimit,
     probe: Probe,
 
-    flows: FxHashMap<SessionKey, Flow>,
-    queue: BTreeSet<(Priority, SessionKey)>,
-    age_share: AgeShare,
+    flows: Flows,
+    queue: FlowOrder,
     lengths: RecentLengths,
     timers: TimerSet<SessionKey>,
     charged_bytes: usize,
@@ -91,9 +88,9 @@ impl TransferScheduler {
         self.charged_bytes
     }
 
-    /// Returns the remainder of the transfer at `index` in the queue, if it waits for the link and not for its own path.
-    pub fn find_queued_remainder(&self, index: usize) -> Option<u64> {
-        let (priority, _) = self.queue.iter().nth(index)?;
+    /// Returns the remainder of the transfer at `index` in the queue of `class`, if it waits for the link and not for its own path.
+    pub fn find_queued_remainder(&self, class: ClassId, index: usize) -> Option<u64> {
+        let (priority, _) = self.queue.iter_class(class).nth(index)?;
         (priority.saturation == 0).then_some(priority.remaining_bytes)
     }
 
@@ -102,19 +99,39 @@ impl TransferScheduler {
         self.update_pacer(now, |pacer| pacer.pace_bytes(now, free_at, byte_count as usize))
     }
 
-    /// Returns how many bytes the session may take. If none, it is queued for a grant. `remaining_bytes` is the rest of
-    /// its shortest transfer.
+    /// Returns the class among `candidates` that the session serves first: the one of its grant, or the one furthest behind.
+    pub fn select_class(&self, key: SessionKey, candidates: ClassSet) -> Option<ClassId> {
+        let granted = self.flows.get(&key).filter(|flow| flow.allowance > 0).map(|flow| flow.last_grant.class);
+        granted.filter(|&class| candidates.contains(class)).or_else(|| self.queue.select_class(candidates))
+    }
+
+    #[cfg(test)]
     pub fn poll_allowance(&mut self, now: Time, key: SessionKey, remaining_bytes: Option<u64>) -> usize {
+        self.poll_class_allowance(now, key, ClassId::DEFAULT, remaining_bytes)
+    }
+
+    /// Returns how many bytes the session may take for `class`. If none, it is queued for a grant. `remaining_bytes` is the
+    /// rest of its shortest transfer in that class.
+    pub fn poll_class_allowance(
+        &mut self,
+        now: Time,
+        key: SessionKey,
+        class: ClassId,
+        remaining_bytes: Option<u64>,
+    ) -> usize {
+        if self.queue.class_share.as_mut().is_some_and(|share| share.poll_report(now, class)) {
+            self.update_pacer(now, |pacer| pacer.contention.record_class(now, class));
+        }
         if !self.is_contended(now) {
             if self.is_queued(key) {
                 self.update_flow(now, key, |flow| flow.request = None);
             }
             return usize::MAX;
         }
-        if let Some(allowance @ 1..) = self.flows.get(&key).map(Flow::count_allowance) {
+        if let Some(allowance @ 1..) = self.flows.get(&key).map(|flow| flow.count_allowance(class)) {
             return allowance;
         }
-        self.request_grant(now, key, remaining_bytes);
+        self.request_grant(now, key, class, remaining_bytes);
         if self.queue.len() == 1 && self.grant_next(now).is_some() {
             return self.flows[&key].allowance;
         }
@@ -126,16 +143,19 @@ impl TransferScheduler {
                 (flow.request, flow.exemption) = (None, Some(Box::new(Exemption::new(now))))
             });
         }
-        self.flows[&key].count_allowance()
+        self.flows[&key].count_allowance(class)
     }
 
     /// In the fallback, adds up to `demand` bytes to the session's allowance without a wait. Gifts wait for payloads, so
     /// those must not be slower than without a schedule. Returns whether the fallback applies.
-    pub fn admit_payload(&mut self, now: Time, key: SessionKey, demand: usize) -> bool {
+    pub fn admit_payload(&mut self, now: Time, key: SessionKey, class: ClassId, demand: usize) -> bool {
         let is_fallback = self.status.is_fallback && self.is_contended(now);
         if is_fallback {
             let byte_count = self.update_pacer(now, |pacer| pacer.admit_payload(now, demand));
-            self.update_flow(now, key, |flow| flow.allowance += byte_count);
+            self.update_flow(now, key, |flow| {
+                flow.allowance += byte_count;
+                flow.last_grant.class = if byte_count > 0 { class } else { flow.last_grant.class };
+            });
         }
         is_fallback
     }
@@ -237,7 +257,18 @@ impl TransferScheduler {
     }
 
     pub(super) fn create_partition(&self, partition_index: u8) -> Self {
-        Self { node: self.node.clone(), partition_index, ..Self::default() }
+        let mut scheduler = Self { node: self.node.clone(), partition_index, ..Self::default() };
+        let class_share = self.queue.class_share.as_ref().map(|share| share.create_partition(partition_index));
+        scheduler.queue.class_share = class_share.map(Box::new);
+        scheduler
+    }
+
+    pub(super) fn set_classes(&mut self, table: &ClassTable) {
+        self.queue.class_share = table.is_enabled().then(|| Box::new(ClassShare::new(table)));
+    }
+
+    pub(super) fn count_queued_in_class(&self, class: ClassId) -> usize {
+        self.queue.count_flows(class)
     }
 
     pub(super) fn add_delay(&mut self, now: Time, delay: Duration, round_trip: Duration, is_connection: bool) {
@@ -318,13 +349,14 @@ impl TransferScheduler {
 
     #[inline(never)]
     fn find_first_grant_time(&self) -> Option<Time> {
-        let (_, key) = self.queue.first()?;
-        if self.concurrency.is_reached() && !self.flows[key].was_running {
+        let (_, key) = self.queue.find_first(&self.flows)?;
+        if self.concurrency.is_reached() && !self.flows[&key].was_running {
             return None;
         }
         let limit = self.status.max_node_bytes.max(MIN_NODE_LIMIT_BYTES);
         let is_at_limit = self.charged_bytes >= limit / 16 && self.node.charged_bytes.load(Relaxed) >= limit;
         let earliest = if self.is_cpu_busy { self.granted_at + BUSY_GRANT_INTERVAL } else { Time::ZERO };
+        let earliest = earliest.max(self.queue.find_turn_time());
         (!is_at_limit).then(|| self.reservation.map_or(earliest, |reservation| reservation.start.max(earliest)))
     }
 
@@ -338,20 +370,24 @@ impl TransferScheduler {
             self.update_pacer(now, |_| ());
         }
         self.find_grant_time().filter(|&time| time <= now)?;
+        self.queue.request_turn(now, &self.flows, self.status.rate).then_some(())?;
         if self.reservation.is_none() {
             self.reservation = Some(self.update_pacer(now, |pacer| pacer.reserve_grant(now)));
         }
         let Reservation { byte_count, .. } = self.reservation.take_if(|reservation| reservation.start <= now)?;
         self.granted_at = now;
-        let oldest = self.age_share.select_flow(now);
-        let key = oldest.or_else(|| self.find_shortest_flow(now))?;
-        let byte_count = self.extend_grant(key, byte_count);
+        let class = self.queue.find_first(&self.flows)?.0.class;
+        let oldest = self.queue.select_oldest_flow(now, class);
+        let key = oldest.or_else(|| self.find_shortest_flow(now, class))?;
+        self.switch_class(now, key, class);
+        let byte_count = self.extend_grant(key, class, byte_count);
         let lifetime = self.status.charge_lifetime;
         let (is_by_age, allowance) = self.update_flow(now, key, |flow| {
             flow.receive_grant(now, byte_count, oldest.is_some(), lifetime);
             (flow.last_grant.is_by_age, flow.allowance)
         });
-        self.age_share.record_grant(byte_count, is_by_age);
+        let end = now + Duration::from_secs_f64(byte_count as f64 / self.status.rate);
+        self.queue.record_grant(class, byte_count, is_by_age, end);
         self.refund_bytes(key, byte_count - allowance);
         Some(key)
     }
@@ -387,8 +423,19 @@ impl TransferScheduler {
         }
     }
 
+    /// Prepares a flow with several classes for a grant to `class`, and takes back what another one has not used.
+    fn switch_class(&mut self, now: Time, key: SessionKey, class: ClassId) {
+        if self.queue.class_share.is_some() {
+            let unused_bytes = self.update_flow(now, key, |flow| {
+                flow.select_request(class);
+                std::mem::take(&mut flow.allowance)
+            });
+            self.refund_bytes(key, unused_bytes);
+        }
+    }
+
     /// Covers a whole short transfer and the byte that finds its end, which saves credits and acknowledgements.
-    fn extend_grant(&mut self, key: SessionKey, byte_count: usize) -> usize {
+    fn extend_grant(&mut self, key: SessionKey, class: ClassId, byte_count: usize) -> usize {
         let flow = &self.flows[&key];
         let is_first = flow.transferred_bytes == 0 && flow.in_flight_bytes == 0;
         let limit =
@@ -396,6 +443,9 @@ impl TransferScheduler {
         let priority = flow.priority.filter(|priority| priority.remaining_bytes < limit as u64);
         let extended = priority.map_or(0, |priority| priority.remaining_bytes as usize + 1).max(byte_count);
         let extended = extended.max(if self.status.is_fallback && flow.is_long() { FALLBACK_GRANT_BYTES } else { 0 });
+        // A grant leaves as one burst, which must fit the link's queue.
+        let max_burst_bytes = (self.status.rate * self.status.queue_depth.as_secs_f64() / 2.0) as usize;
+        let extended = extended.max(self.queue.count_owed_bytes(class).min(max_burst_bytes));
         self.observations.admitted_bytes += (extended - byte_count) as isize;
         extended
     }
@@ -413,23 +463,26 @@ impl TransferScheduler {
         let Some(Flow { last_grant, .. }) = self.flows.get_mut(&key) else { return };
         let granted_bytes = byte_count.min(last_grant.byte_count);
         last_grant.byte_count -= granted_bytes;
-        self.age_share.record_refund(granted_bytes, last_grant.is_by_age);
+        self.queue.record_refund(last_grant.class, granted_bytes, last_grant.is_by_age);
     }
 
-    fn request_grant(&mut self, now: Time, key: SessionKey, remaining_bytes: Option<u64>) {
+    fn request_grant(&mut self, now: Time, key: SessionKey, class: ClassId, remaining_bytes: Option<u64>) {
         let lengths = self.lengths;
-        self.update_flow(now, key, |flow| flow.request_grant(remaining_bytes, &lengths));
+        self.update_flow(now, key, |flow| flow.request_grant(class, remaining_bytes, &lengths));
     }
 
     /// Renews the predictions at the front of the queue, since transfers may have ended after they were made.
-    fn find_shortest_flow(&mut self, now: Time) -> Option<SessionKey> {
+    fn find_shortest_flow(&mut self, now: Time, class: ClassId) -> Option<SessionKey> {
         loop {
-            let &(priority, key) = self.queue.first()?;
+            let &(priority, key) = self.queue.iter_class(class).next()?;
+            if priority.class != self.flows[&key].priority?.class {
+                self.update_flow(now, key, |flow| flow.select_request(class));
+            }
             if self.flows[&key].request?.is_predicted {
-                self.request_grant(now, key, None);
+                self.request_grant(now, key, class, None);
             }
             // Small corrections would otherwise reorder the whole queue for each grant.
-            if self.queue.first()?.1 == key || self.flows[&key].priority?.is_close_to(priority) {
+            if self.queue.iter_class(class).next()?.1 == key || self.flows[&key].priority?.is_close_to(priority) {
                 return Some(key);
             }
         }
@@ -483,16 +536,7 @@ impl TransferScheduler {
         self.concurrency.running_count -= usize::from(flow.was_running);
         flow.record_activity(now);
         let output = change(flow);
-        let priority = flow.compute_priority(&self.status);
-        if priority != flow.priority {
-            if let Some(previous) = std::mem::replace(&mut flow.priority, priority) {
-                self.queue.remove(&(previous, key));
-                self.age_share.queue.remove(&(previous_age, key));
-            }
-            self.queue.extend(priority.zip(Some(key)));
-            let eligible = priority.filter(|new| new.saturation < MAX_SATURATION);
-            self.age_share.queue.extend(eligible.map(|_| (flow.passed_over_at, key)));
-        }
+        self.queue.update_entries(key, flow, previous_age, &self.status);
         flow.was_running = flow.is_running(now);
         self.concurrency.running_count += usize::from(flow.was_running);
         if previous_charge == 0 || flow.charged_bytes == 0 {

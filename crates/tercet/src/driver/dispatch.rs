@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tercet_proto::{Endpoint, Event, Request, RequestId, Time, log_limited};
+use tercet_proto::{ClassId, Endpoint, Event, Request, RequestId, Time, log_limited};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use super::classes::Slice;
 use super::event::{Notification, convert_event};
 use super::request::{run_destructor, start_request};
 use super::watchdog::Heartbeat;
@@ -26,7 +27,7 @@ const TIME_SLICE: Duration = Duration::from_micros(500);
 /// Destructors come after calls, except for this part of each slice, so that they keep up with a busy node.
 const DESTRUCTOR_TIME: Duration = Duration::from_micros(125);
 /// On a multi-threaded runtime, handlers that compute for longer on average are shared with other threads.
-const PARALLEL_HANDLER_DURATION: Duration = Duration::from_micros(25);
+pub(super) const PARALLEL_HANDLER_DURATION: Duration = Duration::from_micros(25);
 /// Calls on a new reference save a round trip if they are made before its handshake is sent. A handler typically
 /// spawns a job that spawns a task for each reference, which takes two passes over the run queue.
 const REFERENCE_YIELD_COUNT: usize = 2;
@@ -54,6 +55,8 @@ pub(super) struct Dispatcher {
     pub has_woken_task: bool,
     /// The moving average of the time that a handler runs before it first waits.
     mean_handler_duration: Duration,
+    /// The current time slice of a node with traffic classes.
+    slice: Slice,
 }
 
 pub(super) enum Role {
@@ -69,7 +72,10 @@ impl Dispatcher {
     pub fn new(node: WeakNode, role: Role) -> Self {
         let (notifications, yield_count, input_duration, is_catching_up, has_woken_task, mean_handler_duration) =
             Default::default();
+        let is_driver = matches!(role, Role::Driver(_));
+        let may_wait = is_driver && !node.shared().runtime.is_simulated;
         Self {
+            slice: Slice { is_driver, may_wait, ..Slice::default() },
             node,
             role,
             notifications,
@@ -96,6 +102,7 @@ impl Dispatcher {
         let mut slice_start = self.recent_time.take().unwrap_or_else(|| shared.runtime.now());
         state.endpoint.set_time(slice_start);
         let mut now = slice_start;
+        (self.slice.last_class, self.slice.is_paused) = (None, false);
         let blocked_count = shared.blocked_driver_count.load(Relaxed);
         let has_thread = blocked_count < MAX_BLOCKED_DRIVERS
             && blocked_count * shared.mailbox.inboxes.len() < MAX_BLOCKED_DRIVERS_PER_NODE;
@@ -119,24 +126,32 @@ impl Dispatcher {
                 && now < slice_start + TIME_SLICE.max(self.input_duration);
             let takes_request =
                 has_time && (state.handlers.released_objects.is_empty() || now >= slice_start + DESTRUCTOR_TIME);
-            let mut request = if takes_request { state.endpoint.poll_request() } else { None };
+            let mut request = if takes_request { self.poll_request(&mut state, slice_start, now) } else { None };
             let mut released_object = None;
             if request.is_none() {
                 // Only the end of a batch does the bookkeeping of sessions.
                 self.collect_events(&mut state, Endpoint::poll_event);
-                request = if takes_request { state.endpoint.poll_request() } else { None };
-                let object = state.handlers.released_objects.pop_front_if(|_| has_time && request.is_none());
+                request = if takes_request { self.poll_request(&mut state, slice_start, now) } else { None };
+                let is_free = has_time && request.is_none() && self.slice.foreign_call.is_none();
+                let object = state.handlers.released_objects.pop_front_if(|_| is_free);
                 released_object = object.map(|object| (object, shared.running_destructors.subscribe()));
             }
             let target = request.as_mut().and_then(|request| self.admit_request(&mut state, request, now));
-            if takes_request && request.is_none() {
+            let foreign_call = self.slice.foreign_call.take();
+            if takes_request && request.is_none() && !state.endpoint.has_ready_request() {
                 state.handlers.overload.record_idle();
             }
-            let has_more_work =
-                has_thread && (state.endpoint.has_ready_request() || !state.handlers.released_objects.is_empty());
+            let classes = state.handlers.classes.as_deref().filter(|_| self.slice.is_mixed && self.slice.is_driver);
+            let spare_threads = classes.map(|classes| classes.node_load.spare_threads.clone());
+            let has_more_work = has_thread
+                && (state.endpoint.has_ready_request()
+                    || !state.handlers.released_objects.is_empty()
+                    || classes.is_some_and(|classes| classes.has_foreign_calls()));
             shared.has_reply_backlog.store(state.endpoint.has_reply_backlog(), Relaxed);
-            let (is_finished, wakes_tasks) =
-                (request.is_none() && released_object.is_none(), !self.notifications.is_empty());
+            let (is_finished, wakes_tasks) = (
+                request.is_none() && released_object.is_none() && foreign_call.is_none(),
+                !self.notifications.is_empty(),
+            );
             if is_finished && !wakes_tasks {
                 *guard = Some(state);
                 return has_more_work;
@@ -149,21 +164,47 @@ impl Dispatcher {
             if is_finished {
                 return has_more_work;
             }
-            if (has_more_work && self.try_start_helper()) | wakes_tasks | std::mem::take(&mut self.has_woken_task) {
+            if (has_more_work && self.try_start_helper(spare_threads))
+                | wakes_tasks
+                | std::mem::take(&mut self.has_woken_task)
+            {
                 shared.runtime.share_woken_task();
             }
             heartbeat.has_run_user_code.store(true, Relaxed);
             let (node, start) = (node.get_or_init(|| self.node.upgrade()), now);
             if let (Some(request), Some(target)) = (request, target) {
-                let caller = request.caller;
+                let Request { caller, class, .. } = request;
                 (state, now) = start_request(shared, node, request, target, start, &mut self.notifications);
-                state.handlers.overload.shares.record_start(caller, now - start);
+                state.handlers.overload.record_start(class, caller, now - start);
+                state.handlers.classes.iter_mut().for_each(|own| own.record_handler(class, &self.slice, start, now));
                 self.record_handler_duration(now - start);
+            } else if let Some((class, partition_index)) = foreign_call {
+                self.start_foreign_call(class, partition_index);
+                (state, now) = shared.lock_and_set_time();
+                state.handlers.classes.iter_mut().for_each(|own| own.charge_time(class, now - start));
             } else {
                 released_object.into_iter().for_each(|(object, _guard)| run_destructor(node, object, start));
                 (state, now) = shared.lock_and_set_time();
             }
         }
+    }
+
+    #[inline]
+    fn poll_request(&mut self, state: &mut State, slice_start: Time, now: Time) -> Option<Request> {
+        let Some(classes) = &mut state.handlers.classes else { return state.endpoint.poll_request() };
+        (self.slice.start, self.slice.input_duration) = (slice_start, self.input_duration);
+        let has_decided = self.slice.is_paused || self.slice.foreign_call.is_some();
+        if has_decided { None } else { classes.poll_request(&mut state.endpoint, &mut self.slice, now) }
+    }
+
+    /// Starts one call of `class` in another partition, whose driver then sends the reply.
+    #[inline(never)]
+    fn start_foreign_call(&self, class: ClassId, partition_index: usize) {
+        let node = self.node.clone().with_partition(partition_index);
+        let (shared, mut dispatcher) = (node.shared().clone(), Self::new(node, Role::External));
+        dispatcher.slice.only_class = Some(class);
+        dispatcher.run_slice_for_driver(&shared);
+        shared.runtime.share_woken_task();
     }
 
     /// Runs a time slice outside the driver, which then sends its output.
@@ -181,6 +222,7 @@ impl Dispatcher {
             let delay = now - request.arrived_at;
             log_limited!(INFO, peer = %request.caller, ?delay, "overloaded; refusing the calls of a peer");
             endpoint.request(request.id).finish(Err(RequestError::Overloaded { delay }));
+            handlers.classes.iter_mut().for_each(|classes| classes.record_refusal(request.class));
             if !request.message.references.is_empty() {
                 self.notifications.push(Notification::DropMessage(std::mem::take(&mut request.message)));
             }
@@ -222,16 +264,24 @@ impl Dispatcher {
         self.mean_handler_duration >= PARALLEL_HANDLER_DURATION
     }
 
+    /// While several traffic classes are active, idle drivers help, and helpers get only the `spare_threads`.
     #[inline]
-    fn try_start_helper(&self) -> bool {
+    fn try_start_helper(&self, spare_threads: Option<Arc<Semaphore>>) -> bool {
         let (true, Role::Driver(permits)) = (self.has_slow_handlers(), &self.role) else { return false };
-        let Ok(permit) = permits.clone().try_acquire_owned() else { return false };
+        let is_mixed = spare_threads.is_some();
+        let Ok(permit) = spare_threads.unwrap_or_else(|| permits.clone()).try_acquire_owned() else {
+            let mut inboxes = self.node.shared().mailbox.inboxes.iter().take_while(|_| is_mixed);
+            return inboxes.find(|inbox| inbox.is_idle()).inspect(|inbox| inbox.notify()).is_some();
+        };
         let mut helper = Self::new(self.node.clone(), Role::Helper);
         helper.mean_handler_duration = self.mean_handler_duration;
         let shared = self.node.shared().clone();
         self.node.shared().runtime.spawn(async move {
             let _permit = permit;
-            while helper.run_slice_for_driver(&shared) && helper.has_slow_handlers() {
+            while helper.run_slice_for_driver(&shared)
+                && helper.has_slow_handlers()
+                && helper.slice.is_mixed == is_mixed
+            {
                 tokio::task::yield_now().await;
             }
         });

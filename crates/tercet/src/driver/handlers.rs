@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tercet_proto::{LocalObjectId, MethodName, Request, RequestId};
 
+use super::ClassScheduler;
 use super::event::Notification;
 use super::overload::OverloadDetector;
 use super::throttled::ThrottledHandlers;
@@ -22,6 +23,8 @@ pub(crate) struct Handlers {
     /// Objects whose destructors have yet to run.
     pub(super) released_objects: VecDeque<Arc<HostedObject>>,
     pub(super) overload: OverloadDetector,
+    /// Present if the node has traffic classes.
+    pub(super) classes: Option<Box<ClassScheduler>>,
 }
 
 #[derive(Clone)]
@@ -34,6 +37,10 @@ pub(super) struct StartingHandler {
 }
 
 impl Handlers {
+    pub(crate) fn new(classes: Option<ClassScheduler>) -> Self {
+        Self { classes: classes.map(Box::new), ..Self::default() }
+    }
+
     #[inline]
     pub(super) fn start(&mut self, &Request { id, object, ref method, .. }: &Request) {
         self.starting.push(StartingHandler { id, object, method: method.clone(), change: None });

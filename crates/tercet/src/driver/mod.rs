@@ -10,6 +10,7 @@
 //! Bulk data moves on the tasks of TCP connections, between iterations.
 
 mod bulk;
+mod classes;
 mod connection;
 mod cpu_usage;
 mod datagram;
@@ -51,6 +52,7 @@ use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 
 pub(crate) use self::bulk::{Budget, Gates, QUANTUM_BYTES};
+pub(crate) use self::classes::{ClassScheduler, NodeLoad};
 use self::connection::Connection;
 pub(crate) use self::connection::ConnectionState;
 use self::cpu_usage::CpuUsage;

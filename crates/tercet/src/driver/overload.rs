@@ -7,7 +7,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tercet_proto::{Endpoint, Request, Time};
+use tercet_proto::{ClassId, Endpoint, NodeId, Request, Time};
 
 use super::intake::Intake;
 use super::shares::Shares;
@@ -45,7 +45,8 @@ pub(super) struct OverloadDetector {
     /// Since when the driver has not drained its socket. The queue is then in the socket, where its growth is hidden.
     lagging_since: Option<Time>,
     pub intake: Intake,
-    pub shares: Shares,
+    /// Indexed by traffic class, since a caller competes only with those of its own.
+    shares: Vec<Shares>,
 }
 
 impl OverloadDetector {
@@ -57,9 +58,15 @@ impl OverloadDetector {
     }
 
     #[inline]
+    pub fn record_start(&mut self, class: ClassId, caller: NodeId, duration: Duration) {
+        self.shares.get_mut(class.get_index()).into_iter().for_each(|shares| shares.record_start(caller, duration));
+    }
+
+    #[inline]
     pub fn refuses_request(&mut self, request: &Request, endpoint: &mut Endpoint, now: Time) -> bool {
         let (delay, later_count) = (now - request.arrived_at, request.later_call_count);
-        let exceeds_share = delay > TARGET_DELAY && self.shares.record_call(request.caller, later_count);
+        let exceeds_share =
+            delay > TARGET_DELAY && self.open_shares(request.class).record_call(request.caller, later_count);
         if request.is_detached && later_count > 0 {
             // Its deadline does not apply, and only its caller can shed load.
             let is_admitted = self.admit_call((delay, Duration::MAX), endpoint.queued_call_count(), now);
@@ -84,6 +91,11 @@ impl OverloadDetector {
     #[inline]
     pub fn record_read(&mut self, has_datagrams: bool, now: Time) {
         self.lagging_since = self.intake.finish_read(has_datagrams).then(|| self.lagging_since.unwrap_or(now));
+    }
+
+    fn open_shares(&mut self, class: ClassId) -> &mut Shares {
+        self.shares.resize_with(self.shares.len().max(class.get_index() + 1), Shares::default);
+        &mut self.shares[class.get_index()]
     }
 
     /// Returns whether to start a call that has waited for `delay`, and has `slack` until its deadline.

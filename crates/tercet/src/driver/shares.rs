@@ -27,13 +27,6 @@ struct Usage {
 }
 
 impl Shares {
-    #[inline]
-    pub fn clear(&mut self) {
-        if !self.callers.is_empty() {
-            *self = Self::default();
-        }
-    }
-
     /// Records a call, and returns whether its caller asks for more than its share, both in calls and in time.
     pub fn record_call(&mut self, caller: NodeId, later_call_count: usize) -> bool {
         if self.callers.len() == MAX_CALLERS || self.total.started_count >= 2.0 * MIN_SHARE * self.callers.len() as f32

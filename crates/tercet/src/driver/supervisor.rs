@@ -109,7 +109,16 @@ impl Supervisor {
     }
 
     pub(crate) fn collect_statistics(&self) -> Statistics {
-        self.partitions.iter().map(|shared| shared.lock().endpoint.statistics()).sum()
+        let collect_partition = |state: &State| {
+            let mut statistics = state.endpoint.statistics();
+            state
+                .handlers
+                .classes
+                .iter()
+                .for_each(|own| own.add_statistics(state.endpoint.get_classes(), &mut statistics));
+            statistics
+        };
+        self.partitions.iter().map(|shared| collect_partition(&shared.lock())).sum()
     }
 
     /// Has no effect on a shutdown that has already started.

@@ -3,6 +3,7 @@
 mod administration;
 mod bad_input;
 mod calls;
+mod classes;
 mod deadlines;
 mod declarations;
 mod dynamic;

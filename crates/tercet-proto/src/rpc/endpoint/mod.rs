@@ -27,7 +27,7 @@ use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
 use crate::handshake::{Handshakes, LocalNode};
 use crate::io::SessionKey;
 use crate::link::Transport;
-use crate::transfer::Transfers;
+use crate::transfer::{Direction, Transfers};
 use crate::*;
 
 /// The state of one node, or of one of its partitions.
@@ -65,6 +65,7 @@ impl Endpoint {
         partition_count: usize,
     ) -> Result<Vec<Self>, ConfigError> {
         config.validate()?;
+        let classes = ClassTable::new(&config.traffic_classes)?;
         if !address::is_within_limits(&addresses) {
             let expected = format!("a list of at most {MAX_ADDRESSES} addresses and {MAX_ADDRESS_BYTES} bytes");
             return Err(ConfigError::InvalidValue { key: "advertise", value: format!("{addresses:?}"), expected });
@@ -75,7 +76,8 @@ impl Endpoint {
         let local_node = Arc::new(LocalNode::new(key, addresses.clone(), Arc::new(config), &mut entropy));
         let mut first = Transport::new(Handshakes::new(local_node, 0, entropy), now);
         first.transfers = Transfers::new(&addresses, link_mbit_per_s);
-        let node = Arc::new(NodeState::new(first.handshakes.node.clone()));
+        first.transfers.set_classes(&classes);
+        let node = Arc::new(NodeState::new(first.handshakes.node.clone(), classes));
         let others: Vec<_> = (1..count).map(|index| first.create_partition(index)).collect();
         let transports = std::iter::once(first).chain(others).zip(0..count);
         Ok(transports.map(|(transport, index)| Self(Partition::new(transport, node.clone(), index, count))).collect())
@@ -119,25 +121,51 @@ impl Endpoint {
         }
     }
 
-    /// Returns the next call whose handler must start now. Sessions are served round-robin, by time.
+    /// Returns the next call whose handler must start now. Sessions are served round-robin, by time. It prefers the
+    /// traffic classes with lower indexes, so a driver applies their weights with [`Endpoint::poll_class_request`].
     #[inline]
     pub fn poll_request(&mut self) -> Option<Request> {
         self.0.run_tasks();
-        if self.has_ready_request() || !self.0.tables.bulk_methods.is_empty() { self.start_request() } else { None }
+        if self.has_ready_request() || !self.0.tables.bulk_methods.is_empty() { self.start_request(None) } else { None }
     }
 
-    fn start_request(&mut self) -> Option<Request> {
+    /// Like [`Endpoint::poll_request`], for one traffic class.
+    pub fn poll_class_request(&mut self, class: ClassId) -> Option<Request> {
+        self.0.run_tasks();
+        self.start_request(Some(class))
+    }
+
+    /// Returns the traffic classes for which [`Endpoint::poll_class_request`] may return a request.
+    pub fn poll_ready_classes(&mut self) -> ClassSet {
+        self.0.run_tasks();
+        self.resume_deferred_call();
+        self.0.sessions.runnable_classes
+    }
+
+    /// Returns the node's traffic classes.
+    pub fn get_classes(&self) -> &ClassTable {
+        &self.0.tables.node.classes
+    }
+
+    #[inline]
+    fn resume_deferred_call(&mut self) {
+        let (now, bulk_methods) = (self.0.transport.now, &mut self.0.tables.bulk_methods);
+        if !bulk_methods.is_empty()
+            && let Some(key) = bulk_methods.poll_session(now, self.0.transport.outgoing_scheduler())
+        {
+            self.0.update_session(key, |session| session.dispatcher.resume_deferred_call());
+        }
+    }
+
+    fn start_request(&mut self, only_class: Option<ClassId>) -> Option<Request> {
         let mut request = None;
         loop {
-            let (now, bulk_methods) = (self.0.transport.now, &mut self.0.tables.bulk_methods);
-            if !bulk_methods.is_empty()
-                && let Some(key) = bulk_methods.poll_session(now, self.0.transport.outgoing_scheduler())
-            {
-                self.0.update_session(key, |session| session.dispatcher.resume_deferred_call());
-            }
-            let key = self.0.sessions.select_runnable(now)?;
+            self.resume_deferred_call();
+            let classes = self.0.sessions.runnable_classes;
+            let class = only_class.or(classes.first()).filter(|&class| classes.contains(class))?;
+            let Some(key) = self.0.sessions.select_runnable(self.0.transport.now, class) else { continue };
             self.0.update_session(key, |session| {
-                session.dispatcher.start_call(&mut session.context, session.exports, &mut request)
+                session.dispatcher.start_call(&mut session.context, session.exports, class, &mut request)
             });
             if request.is_some() {
                 return request;
@@ -339,6 +367,7 @@ impl Endpoint {
     /// Publishes a local object under `name`, replacing any other. Each lookup is a new gift.
     pub fn publish(&mut self, name: &str, gift: Gift) -> Result<Uri, ReferenceError> {
         self.0.run_tasks();
+        gift.classes.as_ref().map(|classes| classes.resolve(self.get_classes())).transpose()?;
         let (uri, gift) = (self.0.tables.node.create_uri(name), self.0.tables.fence_publication(gift)?);
         let Tables { node, outbox, .. } = &mut self.0.tables;
         if let Some(replaced) = node.publications.insert(uri.secret, ForeignGift::new(outbox.partition, gift)) {
@@ -392,7 +421,32 @@ impl Endpoint {
             statistics.certificate_record_count += session.exports.ledger.len();
             statistics.buffered_bytes += session.peer.account.total();
         }
+        statistics.classes = self.collect_class_statistics();
         statistics
+    }
+
+    /// The driver adds the calls that it has started.
+    fn collect_class_statistics(&self) -> ClassStatisticsMap {
+        let (table, streams) = (self.get_classes(), &self.0.tables.streams);
+        if !table.is_enabled() {
+            return ClassStatisticsMap::default();
+        }
+        let mut entries = [ClassStatistics::default(); MAX_CLASSES];
+        for (_, export) in self.0.sessions.iter().flat_map(|(_, session)| session.exports.iter()) {
+            let entry = &mut entries[export.get_class().get_index()];
+            entry.hosted_reference_count += 1;
+            entry.queued_call_count += export.queue.queued.len();
+        }
+        let describe_class = |class: ClassId| {
+            let entry = ClassStatistics {
+                queued_transfer_count: self.0.transport.transfers.count_queued_in_class(class),
+                transfer_bytes_sent: streams.get_class_bytes(class, Direction::Outgoing),
+                transfer_bytes_received: streams.get_class_bytes(class, Direction::Incoming),
+                ..entries[class.get_index()]
+            };
+            (table.get_name(class).to_owned(), entry)
+        };
+        ClassStatisticsMap(table.list_classes().iter().map(describe_class).collect())
     }
 
     /// Describes each established session.

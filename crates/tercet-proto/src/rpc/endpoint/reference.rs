@@ -11,7 +11,7 @@ use crate::rpc::holder::State;
 use crate::rpc::ids::Refusal;
 use crate::rpc::message::{MAX_ATTACHMENTS, PREREQUISITE_BYTES, check_message, compute_charge};
 use crate::rpc::partition::{Partition, Task};
-use crate::rpc::session::find_interruption;
+use crate::rpc::session::{find_interruption, imports};
 use crate::*;
 
 /// A peer's unsent calls up to this size are charged only by its next bookkeeping, by which most have been sent.
@@ -72,6 +72,20 @@ impl<'a> ReferenceHandle<'a> {
             (self.partition.tables.outbox.partition, &mut self.partition.tables.references[self.id]);
         let create_source = || Arc::new(GiftSource::new(partition));
         (!reference.is_local()).then(|| reference.gift_source.get_or_insert_with(create_source).clone())
+    }
+
+    /// Checks that the host accepts gifts with `classes`. A reference that is not confirmed passes.
+    pub fn check_classes(&mut self, classes: &GiftClasses) -> Result<(), ReferenceError> {
+        let (reference, table) = (&self.partition.tables.references[self.id], &self.partition.tables.node.classes);
+        let Some(route) = reference.route.filter(|_| reference.is_confirmed() && !reference.is_restoring) else {
+            return Ok(());
+        };
+        if reference.is_local() {
+            return classes.resolve(table).map(drop);
+        }
+        self.partition
+            .with_session(route.session, |session| imports::check_classes(&session.context, classes))
+            .unwrap_or(Ok(()))
     }
 
     /// Starts the handoff of a lazy gift.

@@ -13,6 +13,7 @@
 use std::sync::{Arc, Mutex};
 
 use super::{FencedGift, ForeignGift, Reference};
+use crate::rpc::classes::AnnouncedClasses;
 use crate::rpc::frame::IssuedCertificates;
 use crate::rpc::ids::Fence;
 use crate::rpc::node::lock;
@@ -38,6 +39,7 @@ struct SourceState {
     certificates: IssuedCertificates,
     /// The signer's estimate of the host's clock is no older.
     estimated_at: Option<Time>,
+    selectable_classes: AnnouncedClasses,
 }
 
 /// Entitles a gift to one certificate from its source.
@@ -60,6 +62,9 @@ impl GiftSource {
         }
         let mut state = lock(&self.state);
         let fence = state.fence?;
+        if let Some(classes) = &gift.classes {
+            classes.check_certificate(Some(&state.selectable_classes.as_ref()?.0)).ok()?;
+        }
         // Another partition cannot renew the estimate, and would have to send a placeholder.
         let is_recent = |time: Option<Time>| time.is_some_and(|time| now < time + MAX_ESTIMATE_AGE / 2);
         if sender != self.partition.into() && !is_recent(state.estimated_at) {
@@ -87,10 +92,16 @@ impl Ticket {
 
 impl Reference {
     /// Publishes `fence` if it is that of every gift until the next call. The host must have all earlier frames.
-    pub fn publish_gift_source(&self, fence: Fence, signer: &Arc<Signer>, subject: Subject) {
+    pub fn publish_gift_source(
+        &self,
+        fence: Fence,
+        signer: &Arc<Signer>,
+        subject: Subject,
+        classes: &AnnouncedClasses,
+    ) {
         if let Some(source) = self.gift_source.as_ref().filter(|_| self.find_idle_fence() == Some(fence)) {
             let mut state = lock(&source.state);
-            state.fence = Some(fence);
+            (state.fence, state.selectable_classes) = (Some(fence), classes.clone());
             state.route.get_or_insert_with(|| (signer.clone(), subject));
         }
     }

@@ -91,7 +91,8 @@ impl NodeState {
         issuer: &IssuerEntry,
         claims: &Claims,
     ) -> Result<(ObjectKey, Rights), ReferenceError> {
-        let Ok(index) = issuer.exports.binary_search_by_key(&claims.reference, |export| export.number) else {
+        let Ok(index) = issuer.exports.binary_search_by_key(&claims.reference.get_number(), |export| export.number)
+        else {
             // The gift of a promise continues with its giver's answer.
             let is_promise = claims.names_promise();
             return Err(if is_promise { ReferenceError::PipelineFailed } else { ReferenceError::HostRestarted });
@@ -119,6 +120,7 @@ impl NodeState {
             has_certificate: true,
             revokers: names.collect::<Option<_>>().ok_or(ReferenceError::HostRestarted)?,
             quota: Default::default(),
+            classes: Default::default(),
         };
         let state = self.stored_state.get().ok_or(ReferenceError::HostRestarted)?;
         let mut rights = state.admit_token(now, issuer.giver, &token).map_err(|error| match error {
@@ -127,7 +129,11 @@ impl NodeState {
             error => error,
         })?;
         let lifetime = export.gift_expiry.map_or(Duration::MAX, |expiry| expiry - now);
-        rights.restrict(&Rights::new(export.grant.clone().lifetime(lifetime), now, true));
+        let mut giver_rights = Rights::new(export.grant.clone().lifetime(lifetime), now, true);
+        giver_rights.restore_classes(&self.classes, &export.classes);
+        rights.class = claims.reference.find_class(&self.classes)?;
+        giver_rights.check_selection(&self.classes, rights.class)?;
+        rights.restrict(&giver_rights);
         rights.restrict(&Rights::new(claims.grant.clone(), claims.issued_at.min(now), true));
         if now < rights.expiry { Ok((token.object_key, rights)) } else { Err(ReferenceError::GiftExpired) }
     }

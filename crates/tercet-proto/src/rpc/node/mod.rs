@@ -21,7 +21,7 @@ use crate::handshake::{Authorization, LocalNode};
 use crate::memory::Quota;
 use crate::rpc::persistence::CredentialClaims;
 use crate::wire::Wire;
-use crate::{NodeId, ReferenceError, StoredState, Time, Uri};
+use crate::{ClassTable, NodeId, ReferenceError, StoredState, Time, Uri};
 use std::time::Duration;
 
 /// The handshakes of all returning holders share one class of the admission queue.
@@ -30,6 +30,7 @@ const RESTORATION_CLASS: u64 = u64::MAX;
 pub(super) struct NodeState {
     pub id: NodeId,
     pub name: OnceLock<String>,
+    pub classes: ClassTable,
     pub objects: Objects,
     issuers: issuers::Issuers,
     pub inheritance: inheritance::Inheritance,
@@ -45,12 +46,13 @@ pub(super) struct NodeState {
 }
 
 impl NodeState {
-    pub fn new(local: Arc<LocalNode>) -> Self {
+    pub fn new(local: Arc<LocalNode>, classes: ClassTable) -> Self {
         let (name, objects, issuers, publications, stored_state, has_imports, session_count) = Default::default();
         let quota = Quota::new(&local.config);
         Self {
             id: local.key.id(),
             name,
+            classes,
             objects,
             issuers,
             inheritance: Default::default(),

@@ -3,10 +3,12 @@
 use std::sync::{Arc, Mutex, Weak};
 
 use super::lock;
+use crate::rpc::classes::{StoredClasses, create_error};
 use crate::rpc::ids::ExportAddress;
 use crate::rpc::persistence::RevokerName;
 use crate::small_map::SmallMap;
-use crate::{Grant, Limit, ReferenceError, RejectReason, RevokerId, Time};
+use crate::traffic_class::ClassTag;
+use crate::{ClassId, ClassSet, ClassTable, Grant, Limit, ReferenceError, RejectReason, RevokerId, Time};
 
 /// The intersection of the grants along a chain of gifts.
 #[derive(Clone, smart_default::SmartDefault)]
@@ -17,6 +19,10 @@ pub(in crate::rpc) struct Rights {
     pub expiry: Time,
     /// Whether any gift of the chain was made with a certificate.
     pub has_certificate: bool,
+    /// The latest traffic class that was selected along the chain.
+    pub class: Option<ClassId>,
+    /// What the holder may select for its gifts. Results inherit it, and gifts do not.
+    pub selectable_classes: ClassSet,
 }
 
 #[derive(Clone, Default)]
@@ -30,7 +36,7 @@ impl Rights {
         let expiry = grant.max_lifetime().map_or(Time::MAX, |lifetime| issued_at + lifetime);
         let is_restricted = grant.allowed_methods().is_some() || !grant.allows_onward_gifts();
         let restrictions = is_restricted.then(|| Arc::new(Restrictions { grant, groups: Vec::new() }));
-        Self { restrictions, expiry, has_certificate }
+        Self { restrictions, expiry, has_certificate, class: None, selectable_classes: ClassSet::EMPTY }
     }
 
     #[inline]
@@ -40,6 +46,29 @@ impl Rights {
 
     pub fn allows_onward_gifts(&self) -> bool {
         self.restrictions.as_ref().is_none_or(|own| own.grant.allows_onward_gifts())
+    }
+
+    #[inline]
+    pub fn get_class(&self) -> ClassId {
+        self.class.unwrap_or_default()
+    }
+
+    /// Checks that the holder of these rights may give a gift of the `selected` class.
+    #[inline]
+    pub fn check_selection(&self, table: &ClassTable, selected: Option<ClassId>) -> Result<(), ReferenceError> {
+        let Some(class) = selected.filter(|&class| !self.selectable_classes.contains(class)) else { return Ok(()) };
+        Err(create_error(table.get_name(class), table.list_names(self.selectable_classes)))
+    }
+
+    pub fn save_classes(&self, table: &ClassTable) -> StoredClasses {
+        let selectable = self.selectable_classes.iter().map(|class| table.get_tag(class)).collect();
+        StoredClasses { class: self.class.map_or(ClassTag::NONE, |class| table.get_tag(class)), selectable }
+    }
+
+    /// Leaves out the classes that `table` no longer has.
+    pub fn restore_classes(&mut self, table: &ClassTable, stored: &StoredClasses) {
+        self.class = table.find_by_tag(stored.class);
+        self.selectable_classes = stored.selectable.iter().filter_map(|&tag| table.find_by_tag(tag)).collect();
     }
 
     /// Returns the restrictions other than the lifetime and the revokers.
@@ -68,6 +97,7 @@ impl Rights {
         self.restrictions = self.restrictions.take().or_else(|| other.restrictions.clone());
         self.expiry = self.expiry.min(other.expiry);
         self.has_certificate |= other.has_certificate;
+        self.class = self.class.or(other.class);
     }
 
     /// Checks that the rights are still valid. From then on, each revocation reaches `export`.

@@ -10,7 +10,7 @@ use crate::config::KIB;
 use crate::io::SessionKey;
 use crate::stream::PAYLOAD_WEIGHT;
 use crate::transfer::TransferScheduler;
-use crate::{MethodName, Time};
+use crate::{ClassId, MethodName, Time};
 
 const MAX_METHODS: usize = 16;
 const MIN_RESULT_BYTES: u64 = 8 * KIB as u64;
@@ -22,6 +22,8 @@ pub(in crate::rpc) struct BulkMethods(Vec<BulkMethod>);
 
 struct BulkMethod {
     name: MethodName,
+    /// Each traffic class has its own queue for the link.
+    class: ClassId,
     /// At most the length of the latest result. It rises slowly, so it stays near the shortest recent one. After
     /// a small result it stays 0 until the congestion ends.
     result_bytes: u64,
@@ -40,22 +42,36 @@ impl BulkMethods {
     }
 
     /// Records a result that was built while transfers were waiting. `stream_bytes` is the length of its costly streams.
-    pub fn record_result(&mut self, name: &MethodName, payload_bytes: u64, stream_bytes: u64) {
+    pub fn record_result(&mut self, (name, class): (&MethodName, ClassId), payload_bytes: u64, stream_bytes: u64) {
         let (byte_count, weight) =
             (stream_bytes.saturating_add(payload_bytes), if stream_bytes == 0 { PAYLOAD_WEIGHT } else { 1 });
         let byte_count = if byte_count > MIN_RESULT_BYTES { byte_count } else { 0 };
-        if let Some(method) = self.0.iter_mut().find(|method| method.name == *name) {
+        if let Some(method) = self.0.iter_mut().find(|method| method.name == *name && method.class == class) {
             (method.result_bytes, method.weight) = (byte_count.min(method.result_bytes.saturating_mul(5) / 4), weight);
         } else if self.0.len() < MAX_METHODS {
             let (result_bytes, sessions) = (byte_count.min(MIN_RESULT_BYTES), VecDeque::new());
-            self.0.push(BulkMethod { name: name.clone(), result_bytes, weight, sessions, resume_at: Time::ZERO });
+            self.0.push(BulkMethod {
+                name: name.clone(),
+                class,
+                result_bytes,
+                weight,
+                sessions,
+                resume_at: Time::ZERO,
+            });
         }
     }
 
     /// Returns whether the session must wait for [`Self::poll_session`] before it starts a call of `name`.
-    pub fn defer_call(&mut self, scheduler: &TransferScheduler, name: &MethodName, key: SessionKey) -> bool {
-        let method = self.0.iter_mut().find(|method| method.name == *name && method.result_bytes > MIN_RESULT_BYTES);
-        let method = method.filter(|method| !method.sessions.is_empty() || method.is_link_full(scheduler));
+    pub fn defer_call(
+        &mut self,
+        scheduler: &TransferScheduler,
+        (name, class): (&MethodName, ClassId),
+        key: SessionKey,
+    ) -> bool {
+        let method = self.0.iter_mut().find(|method| method.name == *name && method.class == class);
+        let method = method.filter(|method| {
+            method.result_bytes > MIN_RESULT_BYTES && (!method.sessions.is_empty() || method.is_link_full(scheduler))
+        });
         method.map(|method| method.sessions.push_back(key)).is_some()
     }
 
@@ -76,7 +92,7 @@ impl BulkMethods {
 
 impl BulkMethod {
     fn is_link_full(&self, scheduler: &TransferScheduler) -> bool {
-        let remainder = scheduler.find_queued_remainder(MAX_TRANSFERS_AHEAD);
+        let remainder = scheduler.find_queued_remainder(self.class, MAX_TRANSFERS_AHEAD);
         remainder.is_some_and(|length| length / 2 <= self.result_bytes / self.weight)
     }
 

@@ -201,9 +201,12 @@ pub(in crate::rpc) fn issue_certificate(
     recipient: NodeId,
     has_wormhole: bool,
 ) -> Result<NewCertificate, ReferenceError> {
-    let issue = |context: &mut Context| imports::issue_certificate(context, gift, recipient, has_wormhole);
+    let issue = |context: &mut Context| {
+        gift.gift.classes.as_ref().map_or(Ok(()), |classes| imports::check_classes(context, classes))?;
+        imports::issue_certificate(context, gift, recipient, has_wormhole).ok_or(ReferenceError::InvalidCertificate)
+    };
     let certificate = partition.update_context(partition.tables.references[gift.gift.reference].peer, issue);
-    certificate.flatten().ok_or(ReferenceError::InvalidCertificate)
+    certificate.unwrap_or(Err(ReferenceError::InvalidCertificate))
 }
 
 fn fork_local(partition: &mut Partition, gift: &FencedGift, fork: Fork, rights: &Rights) {

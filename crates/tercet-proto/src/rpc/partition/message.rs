@@ -13,7 +13,7 @@ use crate::rpc::holder::{DeferredGift, ExecutionBound, FencedGift, HostGeneratio
 use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial, SessionAddress};
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::session::{BusyReport, Fork, Parent, Redemption};
-use crate::{CallId, NodeId, ReferenceError, ReferenceId, RevokerId, SessionId, StreamError, StreamId, Time};
+use crate::{CallId, ClassId, NodeId, ReferenceError, ReferenceId, RevokerId, SessionId, StreamError, StreamId, Time};
 
 /// A message from one partition of a node to another.
 pub struct PartitionMessage(pub(in crate::rpc) Task);
@@ -91,6 +91,8 @@ pub(in crate::rpc) enum ExportMessage {
     QueryBusy(ExportAddress),
     /// The parent's answer.
     Busy(BusyReport),
+    /// A gift of this traffic class waits for the calls before this position, or else for one that has arrived.
+    LendClass(ClassId, Option<Position>),
     /// The export acknowledges it once it can start no further handler.
     Revoke(Arc<Revocation>),
 }

@@ -24,10 +24,6 @@ pub(super) struct RunQueue {
 }
 
 impl RunQueue {
-    pub fn is_empty(&self) -> bool {
-        self.current.is_none() && self.lone.is_empty() && self.new.is_empty() && self.old.is_empty()
-    }
-
     /// `key` must not be queued.
     #[inline]
     pub fn push(&mut self, key: SessionKey, is_busy: bool, call_count: u32) {

@@ -9,7 +9,7 @@ use super::run_queue::RunQueue;
 use crate::io::SessionKey;
 use crate::link::Transport;
 use crate::rpc::session::{ActiveSession, Load, Session, SessionState};
-use crate::{NodeId, Time};
+use crate::{ClassId, ClassSet, MAX_CLASSES, NodeId, Time};
 
 /// A session changes only through [`Self::update`].
 #[derive(Default)]
@@ -20,7 +20,9 @@ pub(in crate::rpc) struct Sessions {
     /// By the time at which they became idle.
     pub(super) idle: BTreeSet<(Time, SessionKey)>,
     pub total_load: Load,
-    run_queue: RunQueue,
+    run_queues: [RunQueue; MAX_CLASSES],
+    /// The traffic classes whose run queues are not empty.
+    pub runnable_classes: ClassSet,
 }
 
 impl Sessions {
@@ -49,7 +51,7 @@ impl Sessions {
     }
 
     pub fn has_runnable(&self) -> bool {
-        !self.run_queue.is_empty()
+        !self.runnable_classes.is_empty()
     }
 
     pub fn insert(&mut self, tables: &mut Tables, session: Session) -> SessionKey {
@@ -81,10 +83,13 @@ impl Sessions {
         }
         let load = active.compute_load();
         self.total_load = self.total_load + load - std::mem::replace(&mut session.load, load);
-        if !session.exports.is_in_run_queue && session.is_runnable() {
-            session.exports.is_in_run_queue = true;
-            // A caller that backs off keeps its backlog, so its session only appears to have been idle.
-            self.run_queue.push(key, tables.now < session.peer.backoff_end, load.queued_call_count);
+        for class in session.list_runnable_classes().iter() {
+            if session.exports.run_queue_classes.insert(class) {
+                self.runnable_classes.insert(class);
+                // A caller that backs off keeps its backlog, so its session only appears to have been idle.
+                let is_busy = tables.now < session.peer.backoff_end;
+                self.run_queues[class.get_index()].push(key, is_busy, load.queued_call_count);
+            }
         }
         if previous_state != session.peer.state {
             self.update_indexes(tables, key, previous_state);
@@ -92,14 +97,21 @@ impl Sessions {
         Some(output)
     }
 
-    /// Returns the session that is to start the next call.
+    /// Returns the session that is to start the next call of `class`.
     #[inline]
-    pub fn select_runnable(&mut self, now: Time) -> Option<SessionKey> {
-        self.run_queue.select(now, |key| {
+    pub fn select_runnable(&mut self, now: Time, class: ClassId) -> Option<SessionKey> {
+        let key = self.run_queues[class.get_index()].select(now, |key| {
             let Some(session) = self.entries.get_mut(key) else { return false };
-            session.exports.is_in_run_queue = session.is_runnable();
-            session.exports.is_in_run_queue
-        })
+            let is_runnable = session.list_runnable_classes().contains(class);
+            if !is_runnable {
+                session.exports.run_queue_classes = session.exports.run_queue_classes.exclude(class);
+            }
+            is_runnable
+        });
+        if key.is_none() {
+            self.runnable_classes = self.runnable_classes.exclude(class);
+        }
+        key
     }
 
     #[cold]

@@ -11,6 +11,7 @@ use crate::crypto::Secret;
 use crate::handshake::TicketEntry;
 use crate::identity::Incarnation;
 use crate::memory::QuotaPath;
+use crate::rpc::classes::StoredClasses;
 use crate::rpc::ids::{DependencyRelease, Fence, Position, ReferenceNumber};
 use crate::rpc::session::NumberSet;
 use crate::wire::{Malformed, Wire, wire_struct};
@@ -158,12 +159,13 @@ pub(in crate::rpc) struct ExportEntry {
     pub gift_expiry: Option<Time>,
     pub revokers: Vec<RevokerName>,
     pub fences: FenceBound,
+    pub classes: StoredClasses,
 }
 
 wire_struct!(ExportEntry {
     number, object_number, object_key, grant, gift_expiry,
     revokers <= RevokerId::MAX_DEPTH,
-    fences,
+    fences, classes,
 });
 
 /// The fences that an export has reached.

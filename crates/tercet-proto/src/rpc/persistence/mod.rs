@@ -24,7 +24,7 @@ use self::log::{Entry, Stamp};
 use self::state_file::{Contents, FileEnd, Record};
 pub use self::state_file::{StateFileError, set_file_identity};
 use self::token::StateKeys;
-pub(super) use self::token::{CredentialClaims, MAX_TOKEN_BYTES, TokenClaims, TokenPeriod};
+pub(super) use self::token::{CredentialClaims, MAX_TOKEN_BYTES, TokenClaims, TokenClasses, TokenPeriod};
 use super::node::{GroupMembers, RevocationGroup, Rights, lock};
 use super::partition::Revocation;
 use crate::crypto::Secret;

@@ -68,6 +68,7 @@ impl Host {
     fn issue_token(&self, holder: u8, revokers: &[u64]) -> Vec<u8> {
         let quota = Quota::new(&Config::default()).open_publication([3; 16]).open_child(create_id(9));
         let claims = TokenClaims {
+            classes: Default::default(),
             period: self.state.start_period(Time::ZERO),
             object_key: ObjectKey::new("outputs/17").unwrap(),
             grant: Grant::new().methods(["get"]).no_onward_gifts(),
@@ -265,6 +266,7 @@ fn fit_the_largest_claims_into_a_token() {
     let quota = (1..9).fold(root.open_publication([0; 16]), |giver, index| giver.open_child(create_id(index)));
     let stamp = Stamp { generation: u64::MAX, sequence: u64::MAX };
     let claims = TokenClaims {
+        classes: Default::default(),
         period: TokenPeriod { stamp, started_at: Duration::MAX, lifetime: Duration::MAX },
         object_key: ObjectKey::new([0; 255]).unwrap(),
         grant: Grant::new().methods(["a".repeat(223), "b".repeat(223)]).lifetime(Duration::MAX),

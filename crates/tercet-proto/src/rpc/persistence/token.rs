@@ -11,7 +11,8 @@ use super::{ObjectKey, WallTime};
 use crate::crypto::{self, Secret, TAG_BYTES, Tag};
 use crate::identity::PERSISTENT_NUMBER_BIT;
 use crate::memory::QuotaPath;
-use crate::wire::{Wire, wire_struct};
+use crate::rpc::classes::StoredClasses;
+use crate::wire::{Malformed, Wire, wire_struct};
 use crate::{Grant, NodeId, NodeKey, RevokerId};
 
 const TOKEN_VERSION: u8 = 1;
@@ -50,13 +51,31 @@ pub(in crate::rpc) struct TokenClaims {
     pub revokers: Vec<RevokerName>,
     /// The quota of the giver.
     pub quota: QuotaPath,
+    pub classes: TokenClasses,
 }
 
 wire_struct!(TokenClaims {
     period, object_key, grant, gift_expiry, has_certificate,
     revokers <= RevokerId::MAX_DEPTH,
     quota,
+    classes,
 });
+
+/// The last field of a token, which is absent for a reference without traffic classes.
+#[derive(Default)]
+pub(in crate::rpc) struct TokenClasses(pub StoredClasses);
+
+impl Wire<'_> for TokenClasses {
+    fn encode(&self, output: &mut Vec<u8>) {
+        if self.0 != StoredClasses::default() {
+            self.0.encode(output);
+        }
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        if input.is_empty() { Ok(Self::default()) } else { Wire::decode(input).map(Self) }
+    }
+}
 
 /// The keys that follow from a node's private key and its state ID.
 pub(in crate::rpc) struct StateKeys {

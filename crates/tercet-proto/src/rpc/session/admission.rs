@@ -11,10 +11,10 @@ use crate::rpc::frame::{CallFlags, CallFrame, MAX_METADATA_BYTES, MAX_METHOD_NAM
 use crate::rpc::ids::{CallName, Position};
 use crate::rpc::message::{PREREQUISITE_BYTES, Payload, compute_charge, count_descriptor_bytes, fits_credit};
 use crate::rpc::partition::Phase;
-use crate::stream::ChannelKind;
+use crate::stream::{ChannelKind, StreamTerms};
 use crate::timings::RequestClock;
 use crate::wire::Violation;
-use crate::{IncomingMessage, Limit, RejectReason, StreamError, log_limited};
+use crate::{ClassId, IncomingMessage, Limit, RejectReason, StreamError, log_limited};
 
 /// The node's memory is checked only when a session's calls pass a multiple of this.
 const CHARGE_STEP_BYTES: usize = 4 * crate::config::KIB;
@@ -40,7 +40,7 @@ pub(super) fn receive_call(context: &mut Context, table: &mut Exports, frame: &m
         match check_call(context, export, usage, frame) {
             Ok(charge) => {
                 promise = frame.promise.map(|number| (number, export.quota().cloned()));
-                let queued = open_call(context, position, charge, frame);
+                let queued = open_call(context, position, (charge, export.get_class()), frame);
                 export.enqueue(context, queued);
                 return Ok(true);
             }
@@ -60,7 +60,9 @@ pub(super) fn receive_call(context: &mut Context, table: &mut Exports, frame: &m
     }
     // Without an export, pipelined calls are discarded, and the caller sends them again after the reply.
     if let Some((number, quota)) = promise {
-        _ = table.insert(context, number, Source::Promise, quota.as_ref());
+        _ = table
+            .insert(context, number, Source::Promise, quota.as_ref())
+            .map(|export| export.set_caller(frame.reference));
     }
     Ok(())
 }
@@ -98,7 +100,12 @@ fn check_call(context: &mut Context, export: &Export, usage: Usage, frame: &Call
 
 /// Starts the handoffs and opens the channels of a call.
 #[inline]
-fn open_call(context: &mut Context, position: Position, charge: usize, frame: &mut CallFrame) -> QueuedCall {
+fn open_call(
+    context: &mut Context,
+    position: Position,
+    (charge, class): (usize, ClassId),
+    frame: &mut CallFrame,
+) -> QueuedCall {
     let call_terms = frame.decode_terms();
     let CallFrame {
         reference,
@@ -111,7 +118,7 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
         ref mut prerequisites,
         ref mut message,
     } = *frame;
-    let terms = create_stream_terms(reference, true, timeout);
+    let terms = StreamTerms { class, ..create_stream_terms(reference, true, timeout) };
     let references = receive_references(context, message);
     let mut streams = Vec::new();
     for _ in 0..message.stream_count {

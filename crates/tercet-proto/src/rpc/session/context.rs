@@ -152,5 +152,5 @@ pub(super) fn create_argument_terms(config: &Config, terms: StreamTerms, call: &
 }
 
 pub(super) fn create_stream_terms(number: ReferenceNumber, is_at_host: bool, timeout: Duration) -> StreamTerms {
-    StreamTerms { timeout, queue: number.0 << 1 | u64::from(is_at_host) }
+    StreamTerms { timeout, queue: number.0 << 1 | u64::from(is_at_host), class: Default::default() }
 }

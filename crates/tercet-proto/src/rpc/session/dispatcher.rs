@@ -7,7 +7,7 @@ use super::throttle::Throttle;
 use super::{Context, Exports};
 use crate::rpc::ids::CallName;
 use crate::transfer::Direction;
-use crate::{Request, Time};
+use crate::{ClassId, ClassSet, Request, Time};
 
 /// A call is deferred for at most this long, and for at most half of its remaining time.
 const MAX_DEFERRAL: Duration = Duration::from_secs(10);
@@ -21,14 +21,20 @@ pub(in crate::rpc) struct Dispatcher {
 
 impl Dispatcher {
     #[inline]
-    pub fn start_call(&mut self, context: &mut Context, table: &mut Exports, output: &mut Option<Request>) {
+    pub fn start_call(
+        &mut self,
+        context: &mut Context,
+        table: &mut Exports,
+        class: ClassId,
+        output: &mut Option<Request>,
+    ) {
         let has_room = self.throttle.update(context, table);
         if self.deferral.take().is_none() && !context.tables.bulk_methods.is_empty() && self.defer_call(context, table)
         {
             return;
         }
         while let Some((number, schedule)) = match has_room {
-            true => self.throttle.find_preferred(table).or_else(|| table.pop_ready()).zip(Some(Schedule::Normal)),
+            true => self.throttle.find_preferred(table).or_else(|| table.pop_ready(class)).zip(Some(Schedule::Normal)),
             false => self.throttle.pop_forced(context, table),
         } {
             table.update(context, number, |export, context| export.start_call(context, schedule, output));
@@ -46,7 +52,8 @@ impl Dispatcher {
     fn defer_call(&mut self, context: &mut Context, table: &Exports) -> bool {
         let (now, key) = (context.now(), context.link.key());
         if let Some(((name, call), transfers)) = table.find_lone_call().zip(context.link.transfers())
-            && context.tables.bulk_methods.defer_call(&transfers[Direction::Outgoing], &call.method, key)
+            && let Some(class) = table.get(name.reference).map(|export| export.rights.get_class())
+            && context.tables.bulk_methods.defer_call(&transfers[Direction::Outgoing], (&call.method, class), key)
         {
             let end = now + ((call.made_at + call.terms.timeout() - now) / 2).min(MAX_DEFERRAL);
             self.deferral = Some(Box::new((name, end)));
@@ -61,12 +68,14 @@ impl Dispatcher {
         (end > Time::ZERO && table.find_lone_call()?.0 == call).then_some(end)
     }
 
+    /// Returns the traffic classes in which the session may have a call to start.
     #[inline]
-    pub fn is_runnable(&self, table: &Exports) -> bool {
-        if self.throttle.stalled_since.is_some() {
-            self.throttle.has_forced(table)
-        } else {
-            table.has_ready() && self.find_deferral_end(table).is_none()
+    pub fn list_runnable_classes(&self, table: &Exports) -> ClassSet {
+        let classes = table.get_ready_classes();
+        match self.throttle.stalled_since {
+            Some(_) if self.throttle.has_forced(table) => classes.first().unwrap_or_default().into(),
+            None if !classes.is_empty() && self.find_deferral_end(table).is_none() => classes,
+            _ => ClassSet::EMPTY,
         }
     }
 

@@ -30,10 +30,10 @@ use self::imports::Imports;
 pub(super) use self::peer::{Peer, SessionState};
 pub(super) use self::silent_giver::{find_interruption, interrupt_call, interrupt_stream};
 use super::partition::Tables;
-use crate::SessionId;
 use crate::io::SessionKey;
 use crate::link::{SessionLink, Transport};
 use crate::stream::Streams;
+use crate::{ClassSet, SessionId};
 
 pub(super) struct Session {
     pub link: SessionLink,
@@ -76,7 +76,7 @@ impl Session {
     }
 
     #[inline]
-    pub fn is_runnable(&self) -> bool {
-        self.dispatcher.is_runnable(&self.exports)
+    pub fn list_runnable_classes(&self) -> ClassSet {
+        self.dispatcher.list_runnable_classes(&self.exports)
     }
 }

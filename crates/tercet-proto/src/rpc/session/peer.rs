@@ -10,11 +10,12 @@ use crate::identity::Incarnation;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::link::SessionLink;
 use crate::memory::{MemoryAccount, Permit, Quota, Resource};
+use crate::rpc::classes::AnnouncedClasses;
 use crate::rpc::holder::{Dial, HostCredential};
 use crate::rpc::node::NodeState;
 use crate::statistics::MeanLatency;
 use crate::time::Timer;
-use crate::{LimitError, NodeId, ObjectId, Time};
+use crate::{ClassSet, LimitError, NodeId, ObjectId, Time};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(in crate::rpc) enum SessionState {
@@ -65,7 +66,7 @@ pub(in crate::rpc) struct Peer {
     pub incoming_latency: MeanLatency,
 }
 
-/// What only the sessions of a node with a name, a peer filter or a state directory have.
+/// What only the sessions of a node with a name, a peer filter, a state directory or traffic classes have.
 #[derive(Default)]
 pub(in crate::rpc) struct PeerExtras {
     /// It is only reported.
@@ -82,6 +83,10 @@ pub(in crate::rpc) struct PeerExtras {
     pub(super) host_restart: Option<Box<HostRestart>>,
     /// For this node's restart.
     pub(super) suspension_answer: Option<SuspensionAnswer>,
+    /// The traffic classes that the peer lets this node select.
+    pub selectable_classes: AnnouncedClasses,
+    /// Those that this node has announced to the peer.
+    pub(super) announced_classes: ClassSet,
 }
 
 impl Empty for PeerExtras {
@@ -93,6 +98,8 @@ impl Empty for PeerExtras {
         predecessor: None,
         host_restart: None,
         suspension_answer: None,
+        selectable_classes: None,
+        announced_classes: ClassSet::EMPTY,
     };
 }
 

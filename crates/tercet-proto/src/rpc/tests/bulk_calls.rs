@@ -23,8 +23,16 @@ fn create_network(result_bytes: usize) -> (Network, ReferenceId) {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, CALLEE);
     run_with_full_link(&mut network, Duration::from_millis(10));
-    network.endpoints[CALLEE].0.tables.bulk_methods.record_result(&MethodName::default(), 0, result_bytes as u64);
-    network.endpoints[CALLEE].0.tables.bulk_methods.record_result(&MethodName::default(), 0, result_bytes as u64);
+    network.endpoints[CALLEE].0.tables.bulk_methods.record_result(
+        (&MethodName::default(), ClassId::DEFAULT),
+        0,
+        result_bytes as u64,
+    );
+    network.endpoints[CALLEE].0.tables.bulk_methods.record_result(
+        (&MethodName::default(), ClassId::DEFAULT),
+        0,
+        result_bytes as u64,
+    );
     (network, reference)
 }
 
@@ -46,7 +54,11 @@ fn defer_a_call_with_large_results_until_the_link_is_free() {
 fn never_defer_a_call_with_small_results_or_with_another_behind_it() {
     let (mut network, reference) = create_network(RESULT_BYTES);
     for byte_count in [100, 50_000, 50_000, 50_000] {
-        network.endpoints[CALLEE].0.tables.bulk_methods.record_result(&MethodName::default(), 0, byte_count);
+        network.endpoints[CALLEE].0.tables.bulk_methods.record_result(
+            (&MethodName::default(), ClassId::DEFAULT),
+            0,
+            byte_count,
+        );
     }
     assert_eq!(start_call(&mut network, reference), 1);
     let (mut network, reference) = create_network(RESULT_BYTES);

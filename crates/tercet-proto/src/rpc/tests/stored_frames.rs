@@ -28,7 +28,7 @@ fn create_certificate() -> Box<Certificate> {
     let claims = Claims {
         object: ObjectId { host: NodeId::from_bytes([1; 32]), incarnation: Incarnation([2; 8]), number: 3 },
         issuer: SessionId(4),
-        reference: REFERENCE,
+        reference: REFERENCE.into(),
         recipient: NodeId::from_bytes([5; 32]),
         serial: Serial(6),
         fence: Fence { end: Position(7), is_conditional: true },
@@ -237,6 +237,15 @@ fn keep_the_bytes_of_certificate_groups() {
     for (line, stored) in lines.iter().zip(include_str!("certificate-groups.txt").split('\n')) {
         assert!(line.starts_with(stored) && !stored.is_empty(), "{line} does not start with {stored}");
     }
+}
+
+#[test]
+fn keep_the_bytes_of_traffic_classes() {
+    use crate::rpc::classes::{ClassNames, StoredClasses, TaggedReference};
+    let tag = crate::traffic_class::ClassTag::new("interactive");
+    assert_eq!(ImportFrame::SelectableClasses(ClassNames(vec!["a".into()])).encode_to_vec(), [112, 1, 1, b'a']);
+    assert_eq!(TaggedReference::new(REFERENCE, tag).encode_to_vec(), [172, 130, 128, 128, 128, 128, 128, 172, 251, 1]);
+    assert_eq!(StoredClasses { class: tag, selectable: vec![tag] }.encode_to_vec(), [216, 246, 3, 1, 216, 246, 3]);
 }
 
 #[test]

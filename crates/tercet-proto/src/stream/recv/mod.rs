@@ -2,7 +2,6 @@
 
 mod payload;
 
-use std::collections::VecDeque;
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -17,15 +16,18 @@ use crate::link::Backlog;
 use crate::memory::Category;
 use crate::packet::ChannelId;
 use crate::timers::MAX_ACK_DELAY;
+use crate::traffic_class::ClassQueues;
 use crate::transfer::Direction::Incoming;
 use crate::wire::Violation;
-use crate::{StreamError, Time};
+use crate::{ClassId, ClassSet, StreamError, Time};
 
 #[derive(Default)]
 pub(super) struct Receivers {
     channels: ChannelMap<Receiver>,
     /// Streams that need credit. It can name closed streams.
-    credit_queue: VecDeque<ChannelId>,
+    credit_queue: ClassQueues<ChannelId>,
+    /// Includes the traffic classes of all channels, except the default one.
+    other_classes: ClassSet,
     /// When they stop waiting for memory, and take small windows.
     budget_deadline: Option<Time>,
     /// When to look for unused credit.
@@ -41,6 +43,7 @@ pub(super) struct Receivers {
 #[derive(Default)]
 struct Receiver {
     id: StreamId,
+    class: ClassId,
     buffer: RecvBuffer,
     /// Replaces `buffer` in the channel of a payload, which has no reader.
     payload: Option<Payload>,
@@ -77,6 +80,15 @@ impl Receivers {
         self.update(channel, |stream, _| {
             (stream.expected_length, stream.is_length_declared) = (length, length.is_some())
         });
+    }
+
+    pub fn set_class(&mut self, channel: ChannelId, class: ClassId) {
+        self.other_classes |= ClassSet::from(class).exclude(ClassId::DEFAULT);
+        let change = |own: &mut Receiver, _| std::mem::replace(&mut own.class, class) != class && own.is_credit_queued;
+        if self.channels.update(channel, change) == Some(true) {
+            self.credit_queue.retain(|&queued| queued != channel);
+            self.credit_queue.push(class, channel);
+        }
     }
 
     pub fn is_arriving(&self, channel: ChannelId) -> bool {
@@ -144,6 +156,7 @@ impl Receivers {
         let is_read_at_once =
             receiver.find_waiting_window().is_some_and(|window| bytes.len() <= window.max_chunk_bytes);
         context.table.wake(receiver.id);
+        context.table.record_class_bytes(receiver.class, Incoming, bytes.len());
         self.update(id, |stream, _| {
             stream.received = end;
             stream.buffer.push(bytes, is_read_at_once);
@@ -219,8 +232,18 @@ impl Receivers {
 
     /// Returns until when the remaining streams wait for memory, if they do.
     fn grant_credit(&mut self, context: &mut StreamContext) -> Option<Time> {
+        let mut classes = self.credit_queue.get_classes();
+        while let Some(class) = context.pop_class(Incoming, &mut classes) {
+            if let Some(deadline) = self.grant_class_credit(context, class) {
+                return Some(deadline);
+            }
+        }
+        None
+    }
+
+    fn grant_class_credit(&mut self, context: &mut StreamContext, class: ClassId) -> Option<Time> {
         loop {
-            let (channel, now) = (*self.credit_queue.front()?, context.link.now());
+            let (channel, now) = (*self.credit_queue.iter_class(class).next()?, context.link.now());
             if let Some(stream) = self.channels.get(channel).filter(|stream| stream.needs_credit()) {
                 // Waiting for a large window costs less than the round trips and packets of small ones.
                 let others = self.usage() - stream.compute_usage();
@@ -230,7 +253,7 @@ impl Receivers {
                 } else if now < deadline {
                     return Some(deadline);
                 }
-                if context.poll_allowance(Incoming, stream.find_remainder()) == 0 {
+                if context.poll_allowance(Incoming, class, stream.find_remainder()) == 0 {
                     return None;
                 }
                 let is_new_bulk = others.stream_count == 0 && stream.limit == 0 && stream.initial_end > Some(0);
@@ -240,7 +263,7 @@ impl Receivers {
                     self.deficit.record_service(stream.raise_limit(context, channel, stream.consumed + size as u64));
                 });
             }
-            self.credit_queue.pop_front();
+            self.credit_queue.pop(class);
             self.update(channel, |stream, _| stream.is_credit_queued = false);
         }
     }
@@ -250,7 +273,7 @@ impl Receivers {
         self.channels.update(channel, |stream, others| {
             let output = change(stream, others);
             if stream.needs_credit() && !std::mem::replace(&mut stream.is_credit_queued, true) {
-                self.credit_queue.push_back(channel);
+                self.credit_queue.push(stream.class, channel);
             }
             output
         })
@@ -330,7 +353,7 @@ impl Receiver {
     fn raise_limit(&mut self, context: &mut StreamContext, channel: ChannelId, limit: u64) -> usize {
         let limit = limit.min(self.compute_useful_limit());
         let start = self.compute_admitted_end().min(limit);
-        let byte_count = context.take_allowance(Incoming, (limit - start) as usize, self.find_remainder());
+        let byte_count = context.take_allowance(Incoming, self.class, (limit - start) as usize, self.find_remainder());
         let limit = start + byte_count as u64;
         if limit > self.limit {
             self.send_limit(context, channel, limit);

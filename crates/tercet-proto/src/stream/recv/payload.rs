@@ -16,7 +16,7 @@ use crate::stream::{INITIAL_CREDIT_BYTES, PayloadKind, StreamContext, StreamFram
 use crate::timers::PROBE_INTERVAL;
 use crate::transfer::Direction::Incoming;
 use crate::wire::Violation;
-use crate::{Features, Limit, LimitError, StreamError, Time};
+use crate::{ClassId, Features, Limit, LimitError, StreamError, Time};
 
 /// A session whose payloads get no byte for this long yields their memory if it is needed. Each repetition doubles it.
 const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -199,8 +199,34 @@ impl Receivers {
                 }
                 break;
             }
+            if !self.other_classes.is_empty() {
+                self.grant_later_payloads(context, progress, kind);
+            }
         }
         None
+    }
+
+    /// Serves the first payload of each traffic class, unless it would take memory for which an earlier one waits.
+    #[cold]
+    fn grant_later_payloads(&mut self, context: &mut StreamContext, progress: &mut ProgressTracker, kind: PayloadKind) {
+        let wait = self.payloads.queues[kind as usize].wait.take();
+        let mut classes = self.other_classes | ClassId::DEFAULT.into();
+        while let Some(class) = context.pop_class(Incoming, &mut classes) {
+            let is_eligible = |own: &Receiver| {
+                let is_admitted = own.payload.as_ref().is_some_and(|own| own.state == PayloadState::Admitted);
+                own.class == class && (is_admitted || wait.is_none())
+            };
+            while let Some(&channel) = self.payloads.queues[kind as usize]
+                .channels
+                .iter()
+                .skip(1)
+                .find(|&&id| self.channels.get(id).is_some_and(is_eligible))
+                && self.grant_payload(context, channel) == Some(true)
+            {
+                progress.record_consumption(Recv(channel), context.link.now());
+            }
+        }
+        self.payloads.queues[kind as usize].wait = wait;
     }
 
     /// Withdraws unused extra credit, and preempts the payloads of a stalled sender if the node needs their memory.
@@ -268,9 +294,10 @@ impl Receivers {
         (channel, link_channel): (ChannelId, ChannelId),
         bytes: &[u8],
     ) -> Result<Option<StreamError>, Violation> {
-        let Some(Receiver { payload: Some(payload), max_limit, .. }) = self.channels.get(channel) else {
+        let Some(Receiver { payload: Some(payload), max_limit, class, .. }) = self.channels.get(channel) else {
             return Ok(None);
         };
+        context.table.record_class_bytes(*class, Incoming, bytes.len());
         // The link may have delivered these bytes before their channel was closed.
         if payload.state == PayloadState::Preempted || payload.link_channel != link_channel {
             return Ok(None);
@@ -312,7 +339,7 @@ impl Receivers {
 
     /// Returns whether the payload has got credit.
     fn grant_payload(&mut self, context: &mut StreamContext, channel: ChannelId) -> Option<bool> {
-        let &Receiver { payload: Some(Payload { kind, length, state, .. }), limit, received, .. } =
+        let &Receiver { payload: Some(Payload { kind, length, state, .. }), limit, received, class, .. } =
             self.channels.get(channel)?
         else {
             return None;
@@ -327,7 +354,7 @@ impl Receivers {
             self.acquire_in_turn(context, kind, length, wait)?;
         }
         let remainder = length - limit as usize;
-        let byte_count = context.take_payload_allowance(Incoming, remainder, remainder);
+        let byte_count = context.take_payload_allowance(Incoming, class, remainder, remainder);
         // A payload that waits for the link holds no memory, unless it would lose its turn in the pool.
         if byte_count > 0 || has_waited {
             self.update_payload(channel, |payload| payload.state = PayloadState::Admitted);

@@ -108,7 +108,8 @@ impl End {
 
     /// `queue` is the receiver's [`StreamTerms::queue`].
     pub fn send_payload(&mut self, peer: &mut Self, kind: PayloadKind, queue: u64, length: usize) {
-        let (payload, terms) = (Bytes::from_static(&ZEROS[..length]), StreamTerms { timeout: TIMEOUT, queue });
+        let (payload, terms) =
+            (Bytes::from_static(&ZEROS[..length]), StreamTerms { timeout: TIMEOUT, queue, class: Default::default() });
         self.apply(|streams, context| streams.open(context, SendPayload(payload, kind), terms, false));
         peer.apply(|streams, context| {
             streams.open(context, RecvPayload(length), terms, kind == PayloadKind::Arguments)
@@ -198,12 +199,14 @@ impl Pair {
 
     pub fn open_sized_stream(&mut self, timeout: Duration, expected_length: Option<u64>) -> (StreamId, StreamId) {
         let id = self.sender.table.create(expected_length);
-        self.sender
-            .apply(|streams, context| streams.open(context, SendStream(id), StreamTerms { timeout, queue: 0 }, false));
+        self.sender.apply(|streams, context| {
+            streams.open(context, SendStream(id), StreamTerms { timeout, queue: 0, class: Default::default() }, false)
+        });
         (
             id,
-            self.receiver
-                .apply(|streams, context| streams.open(context, RecvStream, StreamTerms { timeout, queue: 1 }, false)),
+            self.receiver.apply(|streams, context| {
+                streams.open(context, RecvStream, StreamTerms { timeout, queue: 1, class: Default::default() }, false)
+            }),
         )
     }
 

@@ -200,6 +200,7 @@ impl Export {
             id: context.create_request_id(CallName { reference: self.number, position }),
             object,
             caller: context.peer.node_id,
+            class: self.get_class(),
             method,
             message,
             deadline,

@@ -145,6 +145,7 @@ impl Export {
         {
             self.confirm_fork(context, request);
         } else {
+            request.rights.class.inspect(|&class| self.lend_class(context, class, Some(request.fence.end)));
             self.forks.unconfirmed.insert((request.fence.end, request.fork.address), request);
         }
     }
@@ -178,6 +179,11 @@ impl Export {
 
     fn confirm_fork(&mut self, context: &mut Context, ForkRequest { fork, fence, mut rights }: ForkRequest) {
         let is_onward = ![context.peer.node_id, context.tables.node.id].contains(&fork.holder);
+        // This node selects any class for its own references.
+        let selected = rights.class.filter(|_| !context.is_loopback());
+        if let Err(error) = self.rights.check_selection(&context.tables.node.classes, selected) {
+            return context.tables.outbox.refuse_fork(fork.address, error);
+        }
         let (address, outbox) = (context.create_export_address(self.number), &mut context.tables.outbox);
         let mut refuse = |error| outbox.refuse_fork(fork.address, error);
         let object = match &self.object {
@@ -198,7 +204,9 @@ impl Export {
             let blocking_method = self.find_blocking_method().or(next_method).cloned();
             Box::new(Parent::new(address, fence.end, blocking_method))
         });
+        let lent_class = rights.class.filter(|_| parent.is_some());
         rights.restrict(&self.rights);
         outbox.post_to_export(fork.address, ExportMessage::Confirm(object, rights, parent));
+        lent_class.inspect(|&class| self.lend_class(context, class, Some(fence.end)));
     }
 }

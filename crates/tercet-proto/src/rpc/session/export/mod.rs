@@ -1,6 +1,7 @@
 //! The host's side of one reference: its state and rights, from its request to its removal.
 
 mod calls;
+mod class;
 mod expiry;
 mod forks;
 mod retention;
@@ -16,14 +17,14 @@ pub(in crate::rpc) use self::retention::BusyReport;
 use super::call_queue::{CallQueue, IncomingCall};
 use super::drop_log::DropLog;
 use super::{Context, Usage};
-use crate::lazy_box::LazyBox;
+use crate::lazy_box::{Empty, LazyBox};
 use crate::memory::{Permit, Quota};
 use crate::rpc::frame::{ImportFrame, IssuedCertificates};
 use crate::rpc::ids::{CallName, Position, ReferenceNumber};
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::partition::{ExportMessage, Phase, Revocation, TimerKey};
 use crate::time::Timer;
-use crate::{Features, ReferenceError, SessionError, StreamId, Time};
+use crate::{ClassId, ClassSet, Features, ReferenceError, SessionError, StreamId, Time};
 
 const ACCEPTED: Option<Time> = Some(Time::MAX);
 
@@ -66,8 +67,7 @@ pub(in crate::rpc) struct Export {
     has_had_foreign_fork: bool,
     /// The open streams of its calls and results.
     pub streams: LazyBox<BTreeSet<StreamId>>,
-    /// Revocations that wait for the start of a handler.
-    revocations: LazyBox<Vec<Arc<Revocation>>>,
+    waits: LazyBox<Waits>,
 
     /// Present once the holder has released the reference or its session has ended.
     release: Option<IssuedCertificates>,
@@ -77,11 +77,29 @@ pub(in crate::rpc) struct Export {
     pub is_abandoned: bool,
 }
 
+/// What rarely waits for an export's calls.
 #[derive(Default)]
+struct Waits {
+    /// Revocations that wait for the start of a handler.
+    revocations: Vec<Arc<Revocation>>,
+    class_loans: Vec<class::ClassLoan>,
+    /// The heaviest class of those loans.
+    borrowed_class: Option<ClassId>,
+}
+
+impl Empty for Waits {
+    const EMPTY: &'static Self = &Self { revocations: Vec::new(), class_loans: Vec::new(), borrowed_class: None };
+}
+
+#[derive(SmartDefault)]
 enum State {
     /// Holds pipelined calls until the call that returns its object has finished.
     #[default]
-    Promised,
+    Promised {
+        caller: ReferenceNumber,
+        /// The traffic classes that gifts have lent to `caller`.
+        lent_classes: ClassSet,
+    },
     Unconfirmed {
         deadline: Time,
     },
@@ -133,7 +151,7 @@ impl Export {
     }
 
     pub fn is_promise(&self) -> bool {
-        matches!(self.state, State::Promised)
+        matches!(self.state, State::Promised { .. })
     }
 
     pub fn is_open(&self) -> bool {
@@ -212,9 +230,10 @@ impl Export {
                 self.query_parent(context);
             }
             ExportMessage::Busy(report) => self.parent.iter_mut().for_each(|parent| parent.report = report),
+            ExportMessage::LendClass(class, end) => self.lend_class(context, class, end),
             ExportMessage::Revoke(revocation) => {
                 self.fail(context, ReferenceError::Revoked);
-                self.revocations.push(revocation);
+                self.waits.revocations.push(revocation);
             }
         }
     }
@@ -223,6 +242,9 @@ impl Export {
         self.record_blocked_time(context.now());
         self.may_be_replay = false;
         (self.object, self.rights, self.parent) = (Some(object), rights, parent);
+        if self.rights.class.is_some() {
+            self.move_channels(context);
+        }
         if self.error().is_some() {
             return self.leave_parent(context);
         }
@@ -259,6 +281,9 @@ impl Export {
                 if self.source == Source::Lookup { object.options.interface.to_string() } else { String::new() };
             let (object_number, is_open) = (object.get_number(), matches!(self.state, State::Open));
             context.register_issuer();
+            if !self.rights.selectable_classes.is_empty() {
+                self.announce_classes(context);
+            }
             if object.get_object_key().is_some() {
                 super::exports::send_token(context, self, self.number);
             }
@@ -309,7 +334,7 @@ impl Export {
         self.cancel_calls(context, &[]);
         match self.state {
             // The holder has given up on the handoff.
-            State::Promised | State::Unconfirmed { .. } => self.discard(context),
+            State::Promised { .. } | State::Unconfirmed { .. } => self.discard(context),
             _ => self.mark_released(IssuedCertificates { last_expiry, ..certificates }),
         }
     }
@@ -382,6 +407,9 @@ impl Export {
     /// has ended and must be removed.
     #[inline]
     pub fn advance(&mut self, context: &mut Context) -> bool {
+        if !self.waits.class_loans.is_empty() {
+            self.update_loans(context);
+        }
         let armed_deadline = self.timer.deadline().unwrap_or(Time::MAX);
         let is_steady = matches!(self.state, State::Open) && self.release.is_none() && self.forks.is_empty();
         if is_steady && self.queue.free_if_idle(&mut context.tables.spare_queues) {
@@ -422,8 +450,8 @@ impl Export {
         if !self.forks.is_empty() {
             self.advance_forks(context);
         }
-        if !self.revocations.is_empty() && !self.queue.is_starting && self.queue.start_grace_end <= now {
-            for revocation in self.revocations.drain(..) {
+        if !self.waits.revocations.is_empty() && !self.queue.is_starting && self.queue.start_grace_end <= now {
+            for revocation in self.waits.revocations.drain(..) {
                 context.tables.outbox.acknowledge_revocation(revocation);
             }
         }
@@ -442,7 +470,7 @@ impl Export {
             }
         }
         let mut deadline = self.next_deadline().min(self.queue.cancel_at).min(retention.unwrap_or(Time::MAX));
-        if !self.revocations.is_empty() && now < self.queue.start_grace_end {
+        if !self.waits.revocations.is_empty() && now < self.queue.start_grace_end {
             deadline = deadline.min(self.queue.start_grace_end);
         }
         if self.drops.len() > 0 && !self.forks.has_unconfirmed() {
@@ -456,7 +484,7 @@ impl Export {
     #[inline]
     fn next_deadline(&self) -> Time {
         match self.state {
-            State::Promised => Time::MAX,
+            State::Promised { .. } => Time::MAX,
             State::Unconfirmed { deadline } => deadline,
             State::Broken(_) if self.streams.is_empty() => Time::MAX,
             State::Broken(_) => self.rights.expiry,

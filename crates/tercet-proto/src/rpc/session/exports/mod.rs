@@ -5,13 +5,14 @@ mod drain;
 mod gift_sender;
 mod inputs;
 mod ledger;
+mod ready;
 mod redemption;
 mod reply;
 mod restart;
 mod restoration;
 mod teardown;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use derive_more::{Add, Sub};
@@ -35,7 +36,7 @@ use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, ReferenceNumbe
 use crate::rpc::partition::Phase;
 use crate::small_map::SmallMap;
 use crate::timers::RateLimiter;
-use crate::{Limit, LimitError, Time};
+use crate::{ClassId, ClassSet, Limit, LimitError, Time};
 
 /// What exports hold. A session's total is updated with the difference that each operation makes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Add, Sub)]
@@ -66,10 +67,9 @@ impl Usage {
 pub(in crate::rpc) struct Exports {
     entries: SmallMap<ReferenceNumber, Box<Export>>,
     usage: Usage,
-    /// The exports that may have a call to start, in the order in which they are served. The first needs no allocation.
-    first_ready: Option<ReferenceNumber>,
-    later_ready: LazyBox<VecDeque<ReferenceNumber>>,
-    pub is_in_run_queue: bool,
+    ready: ready::ReadyExports,
+    /// The traffic classes whose run queues name the session.
+    pub run_queue_classes: ClassSet,
     delaying_gifts: LazyBox<BTreeSet<ReferenceNumber>>,
     teardown: Option<Box<teardown::Teardown>>,
     dormant: Option<Box<dormant::DormantExports>>,
@@ -107,17 +107,19 @@ impl Exports {
     /// Returns the call that would start next, if the session has no other queued call and no gift waits for it.
     #[inline(never)]
     pub(super) fn find_lone_call(&self) -> Option<(CallName, &IncomingCall)> {
-        let reference = self.first_ready.filter(|_| self.usage.queued_count == 1 && self.delaying_gifts.is_empty())?;
+        let reference =
+            self.ready.iter().next().filter(|_| self.usage.queued_count == 1 && self.delaying_gifts.is_empty())?;
         let call = &self.get(reference)?.queue.peek_startable()?.call;
         Some((CallName { reference, position: call.position }, call))
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = (ReferenceNumber, &Export)> {
+    pub fn iter(&self) -> impl Iterator<Item = (ReferenceNumber, &Export)> {
         self.entries.iter().map(|(&number, export)| (number, &**export))
     }
 
-    pub fn has_ready(&self) -> bool {
-        self.first_ready.is_some()
+    #[inline]
+    pub fn get_ready_classes(&self) -> ClassSet {
+        self.ready.get_classes()
     }
 
     /// Returns the exports that a confirmed gift waits for.
@@ -161,7 +163,7 @@ impl Exports {
         let session_end = session_end.map(|last_expiry| (last_expiry, self.list_pipelined_calls(number)));
         let export = &mut **self.entries.get_mut(&number)?;
         let (before, was_delaying_gift) = (export.usage(), export.forks.has_confirmed());
-        let blocked_bytes = export.queue.count_blocked_bytes();
+        let (blocked_bytes, previous_class) = (export.queue.count_blocked_bytes(), export.get_class());
         if let Some((last_expiry, pipelined_calls)) = session_end {
             export.abandon(context, last_expiry, &pipelined_calls);
         }
@@ -170,11 +172,11 @@ impl Exports {
         let is_alive = export.advance(context);
         self.usage = self.usage - before + if is_alive { export.usage() } else { Usage::default() };
         context.peer.account.update_blocked_bytes(blocked_bytes, export.queue.count_blocked_bytes());
+        if export.get_class() != previous_class && std::mem::take(&mut export.is_listed_as_ready) {
+            self.ready.remove(number);
+        }
         if export.is_ready() && !std::mem::replace(&mut export.is_listed_as_ready, true) {
-            match self.first_ready {
-                None => self.first_ready = Some(number),
-                Some(_) => self.later_ready.push_back(number),
-            }
+            self.ready.push(number, export.get_class());
         }
         if export.forks.has_confirmed() != was_delaying_gift && !self.delaying_gifts.insert(number) {
             self.delaying_gifts.take_element(&number);
@@ -206,11 +208,8 @@ impl Exports {
 
     /// The next [`Self::update`] lists the export again if it is still ready.
     #[inline]
-    pub fn pop_ready(&mut self) -> Option<ReferenceNumber> {
-        let number = self.first_ready.take()?;
-        if !self.later_ready.is_empty() {
-            self.first_ready = self.later_ready.pop_front();
-        }
+    pub fn pop_ready(&mut self, class: ClassId) -> Option<ReferenceNumber> {
+        let number = self.ready.pop(class)?;
         self.entries.get_mut(&number).into_iter().for_each(|export| export.is_listed_as_ready = false);
         Some(number)
     }
@@ -252,7 +251,7 @@ impl Exports {
     pub(super) fn advance(&mut self, context: &mut Context) -> Time {
         let has_work = self.ledger.continue_revocations(context) | self.continue_teardown(context);
         let teardown_at = if has_work { context.now() } else { self.renew_tokens(context) };
-        self.later_ready.free_if_empty();
+        self.ready.free_if_empty();
         let purge_at = self.ledger.purge(context.now(), context.config().certificate_ttl);
         let expiry = self.awaited_certificates.as_mut().and_then(|awaited| awaited.advance(&self.ledger, context));
         expiry.unwrap_or(Time::MAX).min(teardown_at).min(purge_at).min(self.expire_dormant_exports(context.now()))
@@ -276,7 +275,7 @@ impl Exports {
             let charged_bytes = export.queue.iter_calls().map(|call| call.charge).sum();
             compare_counts("bytes of an export's calls", export.queue.charged_bytes, charged_bytes)?;
             compare_counts("export delays a gift", self.delaying_gifts.contains(number), export.forks.has_confirmed())?;
-            let is_listed = self.first_ready == Some(*number) || self.later_ready.contains(number);
+            let is_listed = self.ready.iter().any(|listed| listed == *number);
             compare_counts("export is ready", is_listed && export.is_ready(), export.is_ready())?;
             usage = usage + export.usage();
         }

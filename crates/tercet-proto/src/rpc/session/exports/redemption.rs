@@ -59,7 +59,7 @@ impl Exports {
                 return refuse_reference(context, reference, error, false);
             }
         };
-        let address = ExportAddress { session: issuer.address, number: claims.reference };
+        let address = ExportAddress { session: issuer.address, number: claims.reference.get_number() };
         let parent = Parent::new(address, claims.fence.end, None);
         let start_deadline = claims.issued_at.min(context.now()) + start_window.min(claims.ttl);
         if !context.link.is_confirmed() {
@@ -116,6 +116,10 @@ impl Exports {
             imports::bind_revokers(context, &gift.revokers, None);
             let mut rights = Rights::new(gift.grant.clone(), *made_at, false);
             self.ledger.add_revokers(context, &mut rights, &gift.revokers)?;
+            let classes = gift.classes.as_ref().map(|own| own.resolve(&context.tables.node.classes)).transpose()?;
+            let (class, selectable_classes) = classes.unwrap_or_default();
+            (rights.class, rights.selectable_classes) =
+                (class, selectable_classes.unwrap_or(inherited.selectable_classes));
             rights.restrict(inherited);
             let result = self.update(context, route.number, |parent, context| {
                 parent.accept();
@@ -149,7 +153,9 @@ impl Exports {
         let mut rights = Rights::new(grant, issued_at.min(context.now()), true);
         let admission = admission.and_then(|()| self.ledger.add_revokers(context, &mut rights, &revokers));
         let admission = admission.and(refusal.map_or(Ok(()), |error| Err(error.into())));
-        let request = ForkRequest { fork, fence, rights };
+        let admission =
+            admission.and(reference.find_class(&context.tables.node.classes).map(|class| rights.class = class));
+        let (request, reference) = (ForkRequest { fork, fence, rights }, reference.get_number());
 
         if names_promise && reference > self.last_holder_number && !context.peer.is_ended() {
             admission?;

@@ -11,7 +11,7 @@ use crate::rpc::session::backoff::compute_backoff_end;
 use crate::rpc::session::call_queue::{IncomingCall, Schedule};
 use crate::rpc::session::context::{StreamOwner, create_stream_terms};
 use crate::rpc::session::throttle::{LARGE_REPLY_BYTES, check_reply_memory};
-use crate::stream::{ChannelKind, PayloadKind};
+use crate::stream::{ChannelKind, PayloadKind, StreamTerms};
 use crate::timings::HostReport;
 use crate::transfer::Direction;
 use crate::*;
@@ -31,7 +31,7 @@ impl ActiveSession<'_> {
         let is_reserved = dispatcher.throttle.release_reservation(name).is_some_and(|byte_count| {
             result.as_ref().is_ok_and(|reply| estimate_reply_bytes(reply, &offers) <= byte_count + LARGE_REPLY_BYTES)
         });
-        let (mut call, reply, rights) = exports.update(context, name.reference, |export, context| {
+        let (mut call, reply, rights, class) = exports.update(context, name.reference, |export, context| {
             let is_blocking = export.queue.blocking_call().is_some_and(|call| call.position == name.position);
             let mut call = export.queue.finish(name.position)?;
             if result.is_ok() {
@@ -54,13 +54,13 @@ impl ActiveSession<'_> {
             let reply = result.map_err(|error| send_error(context, export, name, &call, error)).ok();
             // The rights of the called reference extend to this node's objects.
             let rights = reply.as_ref().filter(|_| !offers.is_empty()).map(|_| export.rights.clone());
-            Some((call, reply, rights))
+            Some((call, reply, rights, export.rights.get_class()))
         })??;
         if let Some(reply) = reply {
             let references =
                 rights.map_or(Vec::new(), |rights| exports.describe_result(context, &mut call, offers, &rights));
             let kind = if is_reserved { PayloadKind::ReservedResult } else { PayloadKind::Result };
-            send_reply(context, name, &call, (reply, kind), references);
+            send_reply(context, name, &call, (reply, kind, class), references);
         } else {
             offers.into_iter().for_each(|offer| context.tables.discard_offer(offer));
         }
@@ -88,7 +88,7 @@ fn send_reply(
     context: &mut Context,
     name: CallName,
     call: &IncomingCall,
-    (reply, kind): (&mut OutgoingMessage, PayloadKind),
+    (reply, kind, class): (&mut OutgoingMessage, PayloadKind, ClassId),
     references: Vec<Descriptor>,
 ) {
     let payload = Payload::new(&reply.payload, |length| context.link.admit_message(length));
@@ -97,7 +97,7 @@ fn send_reply(
     context.announce_lengths(&reply.streams);
     let report = create_report(context, call);
     context.send_data(&ImportFrame::Reply { call: name, resolves_promise: call.resolves_promise, message, report });
-    let terms = create_stream_terms(name.reference, true, call.terms.timeout());
+    let terms = StreamTerms { class, ..create_stream_terms(name.reference, true, call.terms.timeout()) };
     for &stream in &reply.streams {
         let owner = StreamOwner::Export(name.reference);
         context.open_channel(ChannelKind::SendStream(stream), terms, owner);
@@ -137,7 +137,11 @@ fn record_reply(context: &mut Context, export: &mut Export, call: &IncomingCall,
     if context.link.transfers().is_some_and(|transfers| transfers[Direction::Outgoing].is_congested(now)) {
         let lengths = reply.streams.iter().map(|&id| context.tables.streams.count_costly_bytes(id));
         let stream_bytes = lengths.fold(0, u64::saturating_add);
-        context.tables.bulk_methods.record_result(&call.method, reply.payload.len() as u64, stream_bytes);
+        context.tables.bulk_methods.record_result(
+            (&call.method, export.rights.get_class()),
+            reply.payload.len() as u64,
+            stream_bytes,
+        );
     }
 }
 

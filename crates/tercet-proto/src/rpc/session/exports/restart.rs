@@ -79,7 +79,7 @@ impl Exports {
         let (certificate_key, issuer) = tables.node.find_certificate_key(link.id())?;
         let (redeemed_serials, revoked_revokers) = self.ledger.clone_number_sets();
         let mut exports =
-            Vec::from_iter(self.iter().filter_map(|(number, export)| create_export_entry(number, export)));
+            Vec::from_iter(self.iter().filter_map(|(number, export)| create_export_entry(number, export, tables)));
         exports.sort_unstable_by_key(|export| export.number);
         Some(IssuerEntry {
             incarnation: tables.node.get_incarnation(),
@@ -119,7 +119,7 @@ impl Exports {
 }
 
 /// A released export has one too, since it lives only while its certificates can be redeemed.
-fn create_export_entry(number: ReferenceNumber, export: &Export) -> Option<ExportEntry> {
+fn create_export_entry(number: ReferenceNumber, export: &Export, tables: &Tables) -> Option<ExportEntry> {
     let object = export.object.as_ref().filter(|_| export.is_open())?;
     Some(ExportEntry {
         number,
@@ -129,5 +129,6 @@ fn create_export_entry(number: ReferenceNumber, export: &Export) -> Option<Expor
         gift_expiry: Some(export.rights.expiry).filter(|&expiry| expiry < Time::MAX),
         revokers: export.rights.list_open_revokers()?,
         fences: export.drops.create_fence_bound(export.queue.first_unfinished()),
+        classes: export.rights.save_classes(&tables.node.classes),
     })
 }

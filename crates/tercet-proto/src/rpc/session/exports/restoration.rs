@@ -6,7 +6,7 @@ use crate::rpc::frame::{CredentialFrame, ImportFrame};
 use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::node::Rights;
 use crate::rpc::partition::{Revocation, Tables};
-use crate::rpc::persistence::{CredentialClaims, RevokerName, TokenClaims, TokenPeriod};
+use crate::rpc::persistence::{CredentialClaims, RevokerName, TokenClaims, TokenClasses, TokenPeriod};
 use crate::rpc::session::export::{Export, Fork, Source};
 use crate::wire::Wire;
 use crate::{Event, Features, LimitError, NodeId, ObjectKey, ReferenceError, RevokerId, Time};
@@ -65,7 +65,9 @@ impl Exports {
         let (node, holder) = (context.tables.node.clone(), context.peer.node_id);
         let state = node.stored_state.get().ok_or(ReferenceError::RestoreRefused)?;
         let claims = state.keys.open_token(holder, token).ok_or(ReferenceError::RestoreRefused)?;
-        let (rights, giver) = (state.admit_token(context.now(), holder, &claims)?, node.quota.open_path(&claims.quota));
+        let (mut rights, giver) =
+            (state.admit_token(context.now(), holder, &claims)?, node.quota.open_path(&claims.quota));
+        rights.restore_classes(&node.classes, &claims.classes.0);
         let request = RestoreRequest::new(context, number, claims.object_key, rights, &giver)?;
         self.insert(context, number, Source::Restoration, Some(&giver))?;
         context.tables.outbox.emit(Event::RestoreRequested(request));
@@ -178,6 +180,7 @@ fn create_token(context: &Context, export: &Export) -> Option<Vec<u8>> {
         // A revocation after this check has a later stamp than `period`.
         revokers: rights.list_open_revokers()?,
         quota: export.quota()?.get_giver_path(holder),
+        classes: TokenClasses(rights.save_classes(&context.tables.node.classes)),
     };
     Some(state.keys.seal_token(holder, context.link.id().0, &claims))
 }

@@ -98,6 +98,7 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
                 .post_to_acceptor(context.peer.node_id, HolderMessage::DialBack { handshake, address, round_trip });
         }
         ImportFrame::Name(name) => context.peer.extras.name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].into(),
+        ImportFrame::SelectableClasses(names) => context.peer.extras.selectable_classes = Some(names.into()),
         ImportFrame::RestoreCredential(frame) => restoration::store_credential(context, *frame)?,
         ImportFrame::RestoreToken { reference, token } => restoration::store_token(context, reference, token)?,
         ImportFrame::Restarting { attempt, has_record } => restart::handle_restarting(context, attempt, has_record),

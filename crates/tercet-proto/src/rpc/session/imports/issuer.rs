@@ -12,7 +12,7 @@ use crate::rpc::frame::{ExportFrame, IssueHistory, IssuedCertificates};
 use crate::rpc::holder::FencedGift;
 use crate::rpc::signer::{NewCertificate, Signer, Subject};
 use crate::timers::RateLimiter;
-use crate::{NodeId, ReferenceError, RevokerId, Time};
+use crate::{Features, GiftClasses, NodeId, ReferenceError, RevokerId, Time};
 
 #[derive(Default)]
 pub(super) struct CertificateIssuer {
@@ -61,7 +61,7 @@ pub(in crate::rpc) fn issue_certificate(
     }
     reference.import.certificates.record(claims.expiry());
     if can_share && reference.import.wormhole_end.offset <= context.link.get_unacknowledged_messages().start {
-        reference.publish_gift_source(*fence, signer, subject);
+        reference.publish_gift_source(*fence, signer, subject, &context.peer.extras.selectable_classes);
     }
     let wormhole_end = if has_wormhole { context.tables.find_wormhole_end(fenced) } else { Default::default() };
     new.certificate.wormhole = seal_wormhole(context, claims.serial, wormhole_end);
@@ -75,6 +75,16 @@ pub(in crate::rpc) fn issue_certificate(
 
 pub(super) fn has_issued(context: &Context) -> bool {
     context.imports.issuer.as_ref().is_some_and(|issuer| issuer.signer.is_some())
+}
+
+/// Checks that a certificate of this session can have the traffic class that `classes` selects.
+pub(in crate::rpc) fn check_classes(context: &Context, classes: &GiftClasses) -> Result<(), ReferenceError> {
+    if context.is_loopback() {
+        let table = &context.tables.node.classes;
+        return classes.check_certificate(Some(&table.list_names(table.list_classes())));
+    }
+    let names = context.peer.extras.selectable_classes.as_ref().map_or(&[][..], |names| &names.0);
+    classes.check_certificate(context.link.get_features().contains(Features::TRAFFIC_CLASSES).then_some(names))
 }
 
 /// Passes the link's estimate of the host's clock to the gift sources, if there are any.

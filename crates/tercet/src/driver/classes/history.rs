@@ -1,0 +1,114 @@
+//! The calls that one traffic class has run in a partition.
+
+use std::time::Duration;
+
+use tercet_proto::{ClassStatistics, Time};
+
+use crate::driver::dispatch::PARALLEL_HANDLER_DURATION;
+
+/// After this many calls that have each arrived after the previous one's end, their caller counts as awaiting each result.
+const MIN_SEQUENTIAL_CALLS: u32 = 8;
+/// A wait for the next call lasts twice the mean gap, and this much longer.
+const WAIT_MARGIN: Duration = Duration::from_micros(20);
+/// A class is expected to make further calls for this long after its latest one.
+const ACTIVE_PERIOD: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(super) struct ClassHistory {
+    call_count: u64,
+    handler_time: Duration,
+    queue_time: Duration,
+    mean_duration: Duration,
+    ended_at: Time,
+    /// From the end of a handler to the arrival of the next call.
+    mean_gap: Duration,
+    sequential_count: u32,
+    running_count: u32,
+}
+
+impl ClassHistory {
+    pub fn record_start(&mut self, arrived_at: Time, now: Time) {
+        self.queue_time += now - arrived_at;
+        if arrived_at > self.ended_at && self.running_count == 0 {
+            // The limit keeps one pause of the caller from ending the waits.
+            add_sample(&mut self.mean_gap, (arrived_at - self.ended_at).min(4 * self.mean_duration));
+            self.sequential_count = self.sequential_count.saturating_add(1);
+        } else {
+            self.sequential_count = 0;
+        }
+        self.running_count += 1;
+    }
+
+    pub fn record_end(&mut self, duration: Duration, now: Time) {
+        // The limit keeps one preemption from making fast handlers appear slow.
+        let sample = duration.min(4 * self.mean_duration.max(PARALLEL_HANDLER_DURATION));
+        add_sample(&mut self.mean_duration, sample);
+        (self.call_count, self.handler_time) = (self.call_count + 1, self.handler_time + duration);
+        (self.ended_at, self.running_count) = (now, self.running_count - 1);
+    }
+
+    /// Records a call that was refused in place of its start.
+    pub fn record_refusal(&mut self) {
+        self.running_count -= 1;
+    }
+
+    pub fn get_mean_duration(&self) -> Option<Duration> {
+        (self.call_count > 0).then_some(self.mean_duration)
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.mean_duration >= PARALLEL_HANDLER_DURATION
+    }
+
+    pub fn is_active(&self, now: Time) -> bool {
+        self.call_count > 0 && now < self.ended_at + ACTIVE_PERIOD
+    }
+
+    /// Whether to leave the thread idle until the class's next call, in place of starting a handler that takes `delay`.
+    ///
+    /// A handler cannot be preempted, so a caller that awaits each result would otherwise get every other call at most,
+    /// whatever its weight. The thread idles for no longer than the class's handlers run.
+    pub fn is_worth_waiting(&self, delay: Duration, now: Time) -> bool {
+        self.sequential_count >= MIN_SEQUENTIAL_CALLS
+            && self.mean_gap < self.mean_duration.min(delay)
+            && now < self.ended_at + 2 * self.mean_gap + WAIT_MARGIN
+    }
+
+    pub fn add_statistics(&self, statistics: &mut ClassStatistics) {
+        statistics.calls_handled += self.call_count;
+        statistics.handler_us += self.handler_time.as_micros() as u64;
+        statistics.queue_us += self.queue_time.as_micros() as u64;
+    }
+}
+
+fn add_sample(mean: &mut Duration, sample: Duration) {
+    *mean = (7 * *mean + sample) / 8;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DURATION: Duration = Duration::from_micros(500);
+
+    /// Runs 100 calls. Call `index` arrives `compute_gap_us(index)` after the end of the previous one.
+    fn is_worth_waiting(compute_gap_us: impl Fn(u64) -> u64, delay: Duration, elapsed_us: u64) -> bool {
+        let (mut history, mut now) = (ClassHistory::default(), Time::ZERO);
+        for index in 0..100 {
+            now = now + Duration::from_micros(compute_gap_us(index));
+            history.record_start(now, now);
+            now = now + DURATION;
+            history.record_end(DURATION, now);
+        }
+        history.is_worth_waiting(delay, now + Duration::from_micros(elapsed_us))
+    }
+
+    #[test]
+    fn wait_only_briefly_for_a_sequential_caller_with_short_gaps() {
+        assert!(is_worth_waiting(|_| 50, DURATION, 100));
+        assert!(!is_worth_waiting(|_| 50, DURATION, 130), "the call is overdue");
+        assert!(!is_worth_waiting(|_| 600, 10 * DURATION, 0), "the thread would mostly idle");
+        assert!(!is_worth_waiting(|_| 50, DURATION / 20, 0), "the other handler fits the gap");
+        assert!(!is_worth_waiting(|index| index % 5 * 50, DURATION, 0), "the calls do not depend on their results");
+    }
+}
