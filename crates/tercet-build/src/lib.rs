@@ -41,6 +41,7 @@ pub mod scheduler;
 pub mod shard;
 mod store;
 mod supervisor;
+mod takeover;
 mod transfers;
 mod uri_files;
 pub mod worker;

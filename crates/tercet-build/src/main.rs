@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Parser};
 use tercet_build::{
-    cluster::{Cluster, ClusterSize},
+    cluster::{Cluster, ClusterSize, restart_nodes},
     print_line,
-    role::Role,
+    role::{DEFAULT_DRAIN_TIMEOUT, Role, watch_termination},
 };
 use tokio::runtime::Builder;
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
@@ -18,6 +18,16 @@ use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 enum Command {
     /// Start a cluster on this machine, and restart each of its processes that ends
     Cluster(ClusterOptions),
+    /// Replace the processes of a running cluster one at a time, while builds continue
+    Restart {
+        /// The directory of the cluster
+        directory: PathBuf,
+        /// Roles or nodes, such as shard or worker-1 [default: all]
+        nodes: Vec<String>,
+        /// The program of the new processes [default: this one]
+        #[arg(long, value_name = "FILE")]
+        program: Option<PathBuf>,
+    },
     #[command(flatten)]
     Role(Role),
 }
@@ -28,6 +38,9 @@ struct ClusterOptions {
     directory: PathBuf,
     #[command(flatten)]
     size: ClusterSize,
+    /// How long the running jobs and streams of a node may continue when it stops or is taken over
+    #[arg(long, default_value = DEFAULT_DRAIN_TIMEOUT, value_name = "DURATION")]
+    drain_timeout: humantime::Duration,
     /// The gateway's address. It has no authentication: whoever reaches it can run commands on the workers
     #[cfg(feature = "gateway")]
     #[arg(long, default_value = tercet_build::gateway::DEFAULT_ADDRESS)]
@@ -44,6 +57,10 @@ fn main() -> Result<()> {
     builder.enable_all().build()?.block_on(async {
         match command {
             Command::Cluster(options) => run_cluster(options).await,
+            Command::Restart { directory, nodes, program } => {
+                restart_nodes(&directory, &nodes, &program.map_or_else(std::env::current_exe, std::path::absolute)?)
+                    .await
+            }
             Command::Role(role) => role.serve().await,
         }
     })
@@ -53,23 +70,23 @@ async fn run_cluster(options: ClusterOptions) -> Result<()> {
     let program = std::env::current_exe()?;
     let create_command = |role: &str| {
         let mut command = tokio::process::Command::new(&program);
-        command.arg(role);
+        command.arg(role).arg(format!("--drain-timeout={}", options.drain_timeout));
         command
     };
-    let mut cluster = Cluster::start(&options.directory, options.size, create_command).await?;
-    print_line(format_args!("started the nodes in {:?}", options.directory));
-
     #[cfg(feature = "gateway")]
-    let service = {
-        let [shards, schedulers] =
-            [&cluster.shards[..], &cluster.schedulers].map(tercet_build::cluster::list_uri_files);
-        Role::Gateway { listen: options.listen, shards, schedulers }.serve()
-    };
-    #[cfg(not(feature = "gateway"))]
-    let service = futures_util::FutureExt::map(tercet_build::role::watch_termination()?, anyhow::Ok);
+    let listener = tercet_build::gateway::open_listener(Some(options.listen))?;
+    let mut cluster = Cluster::start(&options.directory, options.size, create_command).await?;
+    #[cfg(feature = "gateway")]
+    cluster.start_gateway(&options.directory, create_command("gateway"), listener.try_clone()?).await?;
+    let termination = watch_termination()?;
+    let restarter = cluster.accept_restarts(&options.directory).await;
+    let _restarter = restarter.inspect_err(|error| tracing::warn!("`restart` will not reach this cluster: {error:#}"));
+    print_line(format_args!("started the nodes in {:?}", options.directory));
+    #[cfg(feature = "gateway")]
+    print_line(format_args!("serving grpc://{}", listener.local_addr()?));
 
     tokio::select! {
-        result = service => result?,
+        () = termination => {}
         never = cluster.supervise_processes() => match never {},
     }
     cluster.stop().await

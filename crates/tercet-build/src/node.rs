@@ -14,23 +14,23 @@ use anyhow::{Context, Result};
 use clap::Args;
 use rand::seq::IndexedRandom;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, StartError, Statistics, Uri};
+use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, StartError, Uri};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{disk::OpenDirectory, history::start_history, print_line, uri_files::ADMINISTRATION_URI_FILE};
 
 /// The file in a node's directory that holds the URI of its object.
 pub const URI_FILE: &str = "node.uri";
+/// The default of `--drain-timeout`.
+pub const DEFAULT_DRAIN_TIMEOUT: &str = "10s";
 const STATE_DIRECTORY: &str = "tercet-state";
 const KEY_FILE: &str = "node.key";
 /// Below Linux's ephemeral ports, one of which any connection can take while the node restarts.
 const DEFAULT_PORTS: Range<u16> = 20_000..32_768;
 const MAX_PORT_ATTEMPTS: usize = 100;
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// Without work in progress, a shutdown waits only for acknowledgements, which a paused peer does not send.
-const IDLE_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 /// A process that a killed predecessor was starting holds the directory's lock until its `exec`.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The options of a node that hosts an object.
 #[derive(Args)]
@@ -43,10 +43,33 @@ pub struct NodeOptions {
     /// A name or address, with a port, at which other nodes reach this one
     #[arg(long)]
     advertise: Vec<Address>,
+    /// Replace the process that runs in the directory, without closing its port
+    #[arg(long)]
+    take_over: bool,
+    #[command(flatten)]
+    process: ProcessOptions,
     #[arg(long, hide = true)]
     history_directory: Option<PathBuf>,
+}
+
+/// The options that decide how a process stops.
+#[derive(Args)]
+pub struct ProcessOptions {
+    /// How long running jobs and streams may continue after SIGTERM or at a takeover. The rest are repeated elsewhere
+    #[arg(long, default_value = DEFAULT_DRAIN_TIMEOUT, value_parser = humantime::parse_duration, value_name = "DURATION")]
+    pub(crate) drain_timeout: Duration,
     #[arg(long, hide = true)]
     exit_with_parent: bool,
+}
+
+impl ProcessOptions {
+    /// Installs the signal handlers, and returns a future of the request to stop.
+    pub(crate) fn watch_termination(&self) -> Result<impl Future<Output = ()>> {
+        if self.exit_with_parent {
+            set_parent_process_death_signal(Some(Signal::KILL))?;
+        }
+        Ok(watch_termination()?)
+    }
 }
 
 impl NodeOptions {
@@ -56,13 +79,18 @@ impl NodeOptions {
         loader: Option<NodeBuilder>,
         host_object: impl AsyncFnOnce(&Node) -> Result<R>,
     ) -> Result<()> {
-        let directory = &self.directory;
-        if self.exit_with_parent {
-            set_parent_process_death_signal(Some(Signal::KILL))?;
+        let (directory, drain_timeout, is_persistent) = (&self.directory, self.process.drain_timeout, loader.is_some());
+        let termination = self.process.watch_termination()?;
+        let describe_error = || format!("cannot create and lock {directory:?}");
+        let lock = fs::create_dir_all(directory).and_then(|()| File::open(directory)).with_context(describe_error)?;
+        let has_predecessor = self.take_over && lock.try_lock().is_err();
+        if !has_predecessor {
+            acquire_lock(&lock, LOCK_TIMEOUT).await.with_context(describe_error)?;
         }
-        let _lock = lock_directory(directory).await.with_context(|| format!("cannot create and lock {directory:?}"))?;
         let open_directory = OpenDirectory::open(directory)?;
-        let (termination, node) = (watch_termination()?, self.start_node(loader.unwrap_or_default()).await?);
+        let node = self.start_node(loader.unwrap_or_default(), has_predecessor).await?;
+        // The predecessor can write to the directory until it has exited.
+        acquire_lock(&lock, Duration::MAX).await.with_context(describe_error)?;
         let object = host_object(&node).await?;
         // A URI file in an empty mount point would hide that the disk is unmounted.
         open_directory.check_identity()?;
@@ -70,17 +98,31 @@ impl NodeOptions {
         update_uri_file(&node.publish_administration("administration")?, &directory.join(ADMINISTRATION_URI_FILE))?;
         drop((open_directory, object));
         print_line(format_args!("serving {:?}", directory.join(URI_FILE)));
-        termination.await;
-        // Peers stop choosing this node at once. After the timeout, they repeat the remaining work elsewhere.
-        _ = tokio::time::timeout(DRAIN_TIMEOUT, node.drain()).await;
-        let Statistics { incoming_call_count, outgoing_call_count, stream_count, .. } = node.statistics();
-        let is_idle = incoming_call_count + outgoing_call_count + stream_count == 0;
-        node.shutdown_within(if is_idle { IDLE_SHUTDOWN_TIMEOUT } else { node.config().shutdown_timeout }).await;
+        let report = match is_persistent {
+            true => tokio::select! {
+                report = node.shutdown_for_successor(drain_timeout) => report,
+                () = termination => node.shutdown_for_restart(drain_timeout).await,
+            },
+            false => {
+                tokio::select! {
+                    () = node.wait_for_successor() => {}
+                    () = termination => {}
+                }
+                // Jobs end with their process. Peers stop choosing this node at once.
+                _ = tokio::time::timeout(drain_timeout, node.drain()).await;
+                node.shutdown_for_restart(Duration::ZERO).await
+            }
+        };
+        tracing::debug!(?report, "the node has stopped");
+        if report.is_handed_over {
+            // The end of the runtime would wait for its blocking threads, and the successor with it.
+            std::process::exit(0);
+        }
         Ok(())
     }
 
     /// Starts the node with the key and the port of its previous start, so that its URI stays valid.
-    async fn start_node(&self, builder: NodeBuilder) -> Result<Node> {
+    async fn start_node(&self, builder: NodeBuilder, has_predecessor: bool) -> Result<Node> {
         let key_path = self.directory.join(KEY_FILE);
         let key = NodeKey::load_or_generate(&key_path).with_context(|| format!("cannot load {key_path:?}"))?;
         let mut builder = self.advertise.iter().cloned().fold(builder.key(key.clone()), NodeBuilder::advertise);
@@ -94,7 +136,7 @@ impl NodeOptions {
             let builder = builder.clone().listen(SocketAddr::new(self.listen.ip(), port));
             match builder.clone().state_directory(self.directory.join(STATE_DIRECTORY)).start().await {
                 // A shard on a full or read-only disk still serves its blobs.
-                Err(error @ StartError::StateDirectory { .. }) => {
+                Err(error @ StartError::StateDirectory { .. }) if !has_predecessor => {
                     tracing::warn!(%error, "this process allows no takeover, and references to it end with it");
                     builder.start().await
                 }
@@ -156,14 +198,13 @@ pub fn watch_termination() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
-async fn lock_directory(directory: &Path) -> Result<File> {
-    fs::create_dir_all(directory)?;
-    let (file, start) = (File::open(directory)?, tokio::time::Instant::now());
+async fn acquire_lock(file: &File, timeout: Duration) -> Result<()> {
+    let start = tokio::time::Instant::now();
     while let Err(error) = file.try_lock() {
-        if start.elapsed() > LOCK_TIMEOUT {
-            return Err(error).context("another process uses it");
+        if start.elapsed() > timeout {
+            return Err(error).context("another process uses it; --take-over replaces that process");
         }
-        tokio::time::sleep(LOCK_TIMEOUT / 100).await;
+        tokio::time::sleep(LOCK_POLL_INTERVAL).await;
     }
-    Ok(file)
+    Ok(())
 }

@@ -16,7 +16,7 @@ use crate::{
     worker::{CommandWorker, WorkerRef},
 };
 pub use crate::{
-    node::{NodeOptions, URI_FILE, watch_termination},
+    node::{DEFAULT_DRAIN_TIMEOUT, NodeOptions, ProcessOptions, URI_FILE, watch_termination},
     uri_files::{load_uris, watch_members},
 };
 
@@ -54,6 +54,11 @@ pub enum Role {
         /// The address for gRPC. It has no authentication: whoever reaches it can run commands on the workers
         #[arg(long, default_value = crate::gateway::DEFAULT_ADDRESS)]
         listen: std::net::SocketAddr,
+        /// Accept connections on the listening socket that is standard input, which a successor can share
+        #[arg(long, conflicts_with = "listen")]
+        listen_on_stdin: bool,
+        #[command(flatten)]
+        process: ProcessOptions,
         /// The node.uri file of each shard, or directories of such files
         #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
         shards: Vec<PathBuf>,
@@ -99,18 +104,14 @@ impl Role {
                     .await
             }
             #[cfg(feature = "gateway")]
-            Self::Gateway { listen, shards, schedulers } => {
-                use anyhow::Context;
+            Self::Gateway { listen, listen_on_stdin, process, shards, schedulers } => {
+                let termination = process.watch_termination()?;
+                let listener = crate::gateway::open_listener((!listen_on_stdin).then_some(listen))?;
                 let node = Node::builder().start().await?;
                 let client = crate::Client::watch_lists(&node, shards, schedulers).await?;
-                let listener =
-                    tokio::net::TcpListener::bind(listen).await.with_context(|| format!("cannot bind to {listen}"))?;
-                let termination = watch_termination()?;
                 crate::print_line(format_args!("serving grpc://{}", listener.local_addr()?));
-                tokio::select! {
-                    result = crate::gateway::serve_gateway(listener, client) => result?,
-                    () = termination => {}
-                }
+                let listener = tokio::net::TcpListener::from_std(listener)?;
+                crate::gateway::serve_until(listener, client, termination, process.drain_timeout).await?;
                 node.shutdown().await;
                 Ok(())
             }

@@ -10,12 +10,14 @@ mod operation;
 mod storage;
 mod tree;
 
-use std::sync::Arc;
+use std::{net::SocketAddr, os::fd::AsFd, sync::Arc, time::Duration};
 
+use anyhow::Context;
 use bazel_remote_apis::{
     build::bazel::{remote::execution::v2 as api, semver::SemVer},
     google::bytestream::byte_stream_server::ByteStreamServer,
 };
+use futures_util::FutureExt;
 use prost::Message;
 use tokio::net::TcpListener;
 use tonic::{
@@ -42,19 +44,44 @@ const MAX_BATCH_BYTES: u64 = 3 << 20;
 type Reply<T> = Result<Response<T>, Status>;
 type ReplyStream<T> = futures_util::stream::BoxStream<'static, Result<T, Status>>;
 
+/// Returns a non-blocking socket that listens on `address`, or else the one that is standard input.
+pub fn open_listener(address: Option<SocketAddr>) -> anyhow::Result<std::net::TcpListener> {
+    let listener = match address {
+        Some(address) => std::net::TcpListener::bind(address).with_context(|| format!("cannot bind to {address}"))?,
+        None => std::io::stdin().as_fd().try_clone_to_owned()?.into(),
+    };
+    listener.local_addr().context("standard input is not a socket")?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
 /// Serves the connections of `listener`.
 pub async fn serve_gateway(listener: TcpListener, client: Client) -> Result<(), tonic::transport::Error> {
+    serve_until(listener, client, std::future::pending(), Duration::ZERO).await
+}
+
+/// Like [`serve_gateway`]. After `termination`, clients connect anew, and their open requests get `drain_timeout`.
+pub async fn serve_until(
+    listener: TcpListener,
+    client: Client,
+    termination: impl Future<Output = ()>,
+    drain_timeout: Duration,
+) -> Result<(), tonic::transport::Error> {
+    let termination = termination.shared();
     // A connection can outlive this future, and keeps `client`.
     let _guard = client.create_subscription_guard();
     let gateway = Gateway { client: Arc::new(client) };
-    Server::builder()
+    let service = Server::builder()
         .add_service(CapabilitiesServer::new(gateway.clone()))
         .add_service(ContentAddressableStorageServer::new(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(ByteStreamServer::new(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(ActionCacheServer::new(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(ExecutionServer::new(operation::Executor::new(gateway.client)))
-        .serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true)))
-        .await
+        .serve_with_incoming_shutdown(TcpIncoming::from(listener).with_nodelay(Some(true)), termination.clone());
+    tokio::select! {
+        result = service => result,
+        () = termination.then(|()| tokio::time::sleep(drain_timeout)) => Ok(()),
+    }
 }
 
 /// Implements the services that have no state.

@@ -15,3 +15,4 @@ mod records;
 mod resources;
 mod retries;
 mod storage;
+mod takeovers;
