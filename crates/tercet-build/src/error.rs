@@ -70,12 +70,20 @@ pub enum BuildError {
     /// Like [`Self::InsufficientSpace`], but the job fits once the worker's other jobs have ended.
     #[error("other jobs use the space that the job needs")]
     SpaceInUse,
+    /// The caller and the shard have different shard maps. The caller merges them, and repeats the call.
+    #[error("the request has shard map {actual}; expected {expected}, or a concurrent change of it")]
+    StaleMap {
+        /// The number of the shard's map.
+        expected: u64,
+        /// The number in the request.
+        actual: u64,
+    },
 }
 
 impl BuildError {
     /// Returns whether the operation can succeed later or on another node.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Call(_) | Self::Unavailable(_) | Self::Io(_) | Self::BufferFull(_))
+        matches!(self, Self::Call(_) | Self::Unavailable(_) | Self::Io(_) | Self::BufferFull(_) | Self::StaleMap { .. })
     }
 
     /// Marks an error that another node has returned, so that it is not taken for a failure of this node's resources.

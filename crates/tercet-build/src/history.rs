@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use tercet::{CallError, CallInfo, Interceptor, NodeId, ReferenceState, Remote, Revoker};
 use tercet_check::{CallId, Event, GiftId, HEARTBEAT_INTERVAL, NodeName, ObjectId, Outcome, Recorder, ReferenceId};
 
+use crate::shard::attach_map_number;
+
 /// The metadata that names a call in the history.
 const REFERENCE_KEY: &str = "history-reference";
 const POSITION_KEY: &str = "history-position";
@@ -21,21 +23,25 @@ static HISTORY: OnceLock<History> = OnceLock::new();
 pub struct Gift<R> {
     id: Option<GiftId>,
     reference: R,
+    /// The number of the giver's shard map, which the recipient's calls carry.
+    #[serde(default)]
+    map_number: u64,
 }
 
 impl<R: Remote> Gift<R> {
-    pub(crate) fn new(reference: R, host: NodeId, recipient: NodeId) -> Self {
+    pub(crate) fn new(reference: R, host: NodeId, recipient: NodeId, map_number: u64) -> Self {
         let id = HISTORY.get().map(|history| {
             let (gift, reference) = (GiftId(rand::random()), ReferenceId(rand::random()));
             history.recorder.record(Event::Acquire { reference, object: name_object(host) });
             history.recorder.record(Event::Give { gift, reference, recipient: name_node(recipient, 0) });
             gift
         });
-        Self { id, reference }
+        Self { id, reference, map_number }
     }
 
     /// Returns the reference. It is usable at once, before the handoff is confirmed.
-    pub fn accept(self) -> R {
+    pub fn accept(mut self) -> R {
+        self.reference = attach_map_number(&self.reference, self.map_number);
         let Some((history, gift)) = HISTORY.get().zip(self.id) else { return self.reference };
         history.recorder.record(Event::Receive { gift, reference: ReferenceId(gift.0) });
         let reference = self.reference.clone();

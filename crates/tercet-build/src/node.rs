@@ -24,7 +24,7 @@ pub const URI_FILE: &str = "node.uri";
 /// The default of `--drain-timeout`.
 pub const DEFAULT_DRAIN_TIMEOUT: &str = "10s";
 const STATE_DIRECTORY: &str = "tercet-state";
-const KEY_FILE: &str = "node.key";
+pub(crate) const KEY_FILE: &str = "node.key";
 /// Below Linux's ephemeral ports, one of which any connection can take while the node restarts.
 const DEFAULT_PORTS: Range<u16> = 20_000..32_768;
 const MAX_PORT_ATTEMPTS: usize = 100;

@@ -63,6 +63,16 @@ impl RecordCopy {
         self.as_record().is_some_and(|record| record.version > 0)
     }
 
+    /// Returns whether a repair may store the original `record` in place of this copy.
+    pub(crate) fn is_replaced_by(&self, record: &Record) -> bool {
+        match self {
+            Self::Absent => true,
+            Self::Damaged => false,
+            Self::Restored(stored) if stored == record => true,
+            Self::Intact(stored) | Self::Restored(stored) => (1..record.version).contains(&stored.version),
+        }
+    }
+
     /// Returns the record of an undamaged copy.
     pub(crate) fn as_record(&self) -> Option<&Record> {
         match self {

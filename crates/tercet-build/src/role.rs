@@ -1,6 +1,6 @@
 //! What each process of the cluster hosts.
 
-use std::{num::NonZeroU16, path::PathBuf, sync::Arc};
+use std::{num::NonZeroU16, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -8,7 +8,9 @@ use tercet::Node;
 use tokio::sync::SetOnce;
 
 use crate::{
+    ShardOptions, ShardSet,
     history::record_shard,
+    node::KEY_FILE,
     persistence::{ObjectName, add_loader},
     scheduler::{LeastLoadScheduler, SchedulerRef},
     shard::{DiskShard, ShardRef},
@@ -17,7 +19,7 @@ use crate::{
 };
 pub use crate::{
     node::{DEFAULT_DRAIN_TIMEOUT, NodeOptions, ProcessOptions, URI_FILE, watch_termination},
-    uri_files::{load_uris, watch_members},
+    uri_files::{load_uris, watch_members, watch_uris},
 };
 
 /// What a process does.
@@ -25,7 +27,13 @@ pub use crate::{
 #[expect(missing_docs, reason = "a comment on a flattened field would replace the help text")]
 pub enum Role {
     /// Store blobs in the node's directory
-    Shard(NodeOptions),
+    Shard {
+        #[command(flatten)]
+        options: NodeOptions,
+        /// The time for which another shard must be down before its files get a new copy
+        #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+        repair_delay: Duration,
+    },
     /// Run the commands of whoever has this node's URI, without a sandbox
     Worker {
         #[command(flatten)]
@@ -72,14 +80,19 @@ impl Role {
     /// Serves until SIGTERM or SIGINT, then finishes the work in progress.
     pub async fn serve(self) -> Result<()> {
         match self {
-            Self::Shard(options) => {
+            Self::Shard { options, repair_delay } => {
+                let has_new_key = !options.directory.join(KEY_FILE).try_exists()?;
                 let opened_shard = Arc::new(SetOnce::new());
                 options
                     .serve_object(Some(add_loader(Node::builder(), opened_shard.clone())), async |node| {
                         record_shard();
-                        let shard = Arc::new(DiskShard::open(&options.directory)?);
+                        let shard = Arc::new(DiskShard::open(
+                            node,
+                            &options.directory,
+                            ShardOptions { repair_delay, has_new_key },
+                        )?);
                         shard.spawn_disk_monitor(node.clone());
-                        shard.wait_for_previous_leases().await;
+
                         let object = ObjectName::Shard.host_object(node, ShardRef::new(node, shard.clone()));
                         _ = opened_shard.set(shard);
                         Ok(object)
@@ -98,7 +111,10 @@ impl Role {
                     .serve_object(None, async |node| {
                         Ok(SchedulerRef::new(
                             node,
-                            LeastLoadScheduler::new(watch_members(node, shards)?, watch_members(node, workers)?),
+                            LeastLoadScheduler::new(
+                                ShardSet::connect(node, watch_uris(shards)?).await,
+                                watch_members(node, workers)?,
+                            ),
                         ))
                     })
                     .await

@@ -15,12 +15,12 @@ use tercet_blob::restrict_with_blobs;
 use tokio::time::Instant;
 
 use crate::{
-    BuildError, Digest, Gift, Job, JobId, JobResult, Result,
+    BuildError, Digest, Gift, Job, JobId, JobResult, Result, ShardSet,
     error::Backoff,
     history::GiftRevoker,
     input_list::list_input_shards,
     member::{abandon_if_suspect, get_member, wait_for_member},
-    placement::{MemberChooser, SHARD_JOIN_DELAY, avoid_member},
+    placement::{MemberChooser, avoid_member},
     shard::{OutputRef, ShardRef},
     transfers::SHARD_RESTART_TIMEOUT,
     worker::{Assignment, WorkerRef},
@@ -67,17 +67,14 @@ pub struct Execution {
 
 /// A scheduler that chooses, of two random healthy workers, the one to which it has assigned fewer running jobs.
 pub struct LeastLoadScheduler {
-    shards: MemberChooser<ShardRef>,
+    shards: ShardSet,
     workers: MemberChooser<WorkerRef>,
 }
 
 impl LeastLoadScheduler {
     /// Creates a scheduler for these shards and workers, which need not be running yet.
-    pub fn new(shards: ReplicaSet<ShardRef>, workers: ReplicaSet<WorkerRef>) -> Self {
-        Self {
-            shards: MemberChooser::new(shards, SHARD_JOIN_DELAY),
-            workers: MemberChooser::new(workers, Duration::ZERO),
-        }
+    pub fn new(shards: ShardSet, workers: ReplicaSet<WorkerRef>) -> Self {
+        Self { shards, workers: MemberChooser::new(workers) }
     }
 
     async fn assign_job(
@@ -189,7 +186,7 @@ struct Constraints {
 
 /// One job on one worker.
 struct Attempt {
-    shards: MemberChooser<ShardRef>,
+    shards: ShardSet,
     job_id: JobId,
     worker_id: NodeId,
     input_shard_ids: BTreeSet<NodeId>,
@@ -203,7 +200,7 @@ impl Attempt {
     /// Makes a revocable gift of `reference`, with only the rights in `grant`.
     fn create_gift<R: Remote>(&self, reference: &R, grant: Grant, shard_id: NodeId) -> Result<Gift<R>> {
         let (reference, revoker) = reference.restrict(grant.no_onward_gifts()).revocable();
-        let gift = Gift::new(reference, shard_id, self.worker_id);
+        let gift = Gift::new(reference, shard_id, self.worker_id, self.shards.map().version().number);
         self.revokers.lock().as_mut().ok_or(BuildError::Cancelled)?.push(GiftRevoker::new(&gift, revoker));
         Ok(gift)
     }
@@ -223,7 +220,7 @@ impl Giver for Attempt {
         if !self.input_shard_ids.contains(&shard_id) {
             return Err(BuildError::InvalidArgument(format!("shard {shard_id} stores no input of the job")));
         }
-        let shard = tokio::time::timeout(SHARD_RESTART_TIMEOUT, wait_for_member(&self.shards.members, shard_id)).await;
+        let shard = tokio::time::timeout(SHARD_RESTART_TIMEOUT, wait_for_member(self.shards.members(), shard_id)).await;
         // The client then searches for other copies.
         let shard = shard.map_err(|_| BuildError::Missing(Vec::new()))??;
         self.create_gift(&restrict_with_blobs(&shard, ["get", "share"]), Grant::new(), shard_id)
@@ -243,17 +240,17 @@ impl Giver for Attempt {
 
     async fn give_output(&self) -> Result<Gift<OutputRef>> {
         let avoided_ids = self.output_shard_ids.lock().clone();
-        let shard = self.shards.choose_by_load(&avoided_ids).await?;
+        let shard = self.shards.chooser.choose_by_load(&avoided_ids).await?;
         self.output_shard_ids.lock().push(shard.id);
         self.open_output(shard.id, &shard.reference)
     }
 
     async fn give_output_with_space(&self, size: u64) -> Result<Gift<OutputRef>> {
-        let mut ids = self.shards.members.list_ids();
+        let mut ids = self.shards.members().list_ids();
         ids.shuffle(&mut rand::rng());
         for id in ids {
             if !self.output_shard_ids.lock().contains(&id)
-                && let Ok(shard) = get_member(&self.shards.members, id)
+                && let Ok(shard) = get_member(self.shards.members(), id)
             {
                 self.output_shard_ids.lock().push(id);
                 if abandon_if_suspect(&shard, shard.check_space(size)).await.is_ok() {

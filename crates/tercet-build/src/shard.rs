@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use tercet::{ByteStream, Context, Node, NodeId, Remote};
 use tercet_blob::BlobRef;
 use tokio::sync::{Semaphore, SetOnce};
+use tokio_util::sync::DropGuard;
 
-pub use crate::inventory::{Report, Subscription, SubscriptionRef};
 use crate::{
-    Blob, BuildError, Digest, JobId, JobResult, Record, RecordCopy, Result, inventory::Subscribers,
-    large_blobs::LargeBlobs, persistence::ObjectName, store::Store,
+    Authority, Blob, BlobCopy, BuildError, Digest, JobId, JobResult, Key, MapVersion, Record, RecordCopy, Result,
+    ShardMap, ShardOptions, large_blobs::LargeBlobs, persistence::ObjectName, replica::Replica, store::Store,
 };
 
 /// A result is kept for this long, for a client that has yet to notice the failure of its scheduler.
@@ -30,15 +30,19 @@ const WORKER_RETURN_TIMEOUT: Duration = Duration::from_secs(6);
 /// The timeout of a call that verifies a whole blob is this, plus the time for that at [`MIN_VERIFIED_BYTES_PER_SECOND`].
 const MIN_GET_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_VERIFIED_BYTES_PER_SECOND: u64 = 10 << 20;
+/// The metadata of a write that names the number of the caller's shard map.
+const MAP_NUMBER_KEY: &str = "shard-map";
 
 /// Stores blobs by digest, and small records by key.
+///
+/// A method with a `version` fails with [`BuildError::StaleMap`] unless the shard has that map.
 #[tercet::interface(concurrent)]
 pub trait Shard {
-    /// Returns those of `digests` that this shard stores.
+    /// Returns those of `digests` that this shard stores. It serves gateways of release 0.3.0 during an upgrade.
     async fn find(&self, digests: Vec<Digest>) -> Result<Vec<Digest>, BuildError>;
     /// Returns the content of a blob, from `offset` on. A corrupt blob is removed, and reported as missing.
     async fn get(&self, digest: Digest, #[serde(default)] offset: u64) -> Result<ByteStream, BuildError>;
-    /// Stores `data` durably, if it matches `digest`.
+    /// Stores `data` durably, here and on another shard, if it matches `digest`.
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob, BuildError>;
     /// Like [`Self::get`] for a large blob, whose recipients then serve one another.
     async fn share(&self, context: Context, digest: Digest) -> Result<BlobRef, BuildError>;
@@ -46,14 +50,39 @@ pub trait Shard {
     async fn pull(&self, context: Context, digest: Digest, source: BlobRef) -> Result<Blob, BuildError>;
     /// Fails unless this shard can store a blob of `size` bytes now.
     async fn check_space(&self, size: u64) -> Result<(), BuildError>;
-    /// Returns this shard's copy of the record of `key`.
+    /// Returns this shard's copy of the record of `key`. It serves gateways of release 0.3.0 during an upgrade.
     async fn read_record(&self, key: Digest) -> Result<RecordCopy, BuildError>;
-    /// Stores `record` durably, unless this shard has a later version.
-    async fn write_record(&self, key: Digest, record: Record) -> Result<(), BuildError>;
+    /// Stores `record` durably on this shard and its candidates, except on one that has a later version.
+    async fn write_record(&self, context: Context, key: Digest, record: Record) -> Result<(), BuildError>;
     /// Discards a copy that this shard could not replace, once another has confirmed `version`.
     async fn discard_record(&self, key: Digest, version: u64) -> Result<(), BuildError>;
-    /// Subscribes to the files for which this shard is no candidate among `shard_ids`.
-    async fn subscribe(&self, context: Context, shard_ids: Vec<NodeId>) -> SubscriptionRef;
+    /// Returns what this shard has for each of `digests`.
+    async fn look_up_blobs(&self, version: MapVersion, digests: Vec<Digest>) -> Result<Vec<BlobCopy>, BuildError>;
+    /// Returns this shard's copy of the record of `key`.
+    async fn look_up_record(&self, version: MapVersion, key: Digest) -> Result<(RecordCopy, Authority), BuildError>;
+    /// Returns once this shard's record of `key` has its second copy.
+    async fn confirm_record(&self, key: Digest) -> Result<(), BuildError>;
+    /// Like [`Self::put`], but on this shard only. After [`BuildError::Io`], it no longer denies the blob.
+    async fn put_copy(&self, version: MapVersion, digest: Digest, data: ByteStream) -> Result<(), BuildError>;
+    /// Like [`Self::put_copy`], for a record. If `is_repair`, it replaces no copy that can be a later one.
+    async fn write_record_copy(
+        &self,
+        version: MapVersion,
+        key: Digest,
+        record: Record,
+        is_repair: bool,
+    ) -> Result<(), BuildError>;
+    /// Makes lookups of `key` ask every shard, unless this one has at least `record_version`.
+    async fn mark_record(&self, version: MapVersion, key: Digest, record_version: u64) -> Result<(), BuildError>;
+    /// Returns [`ShardMap::count_replicated_shards`] of this shard's map.
+    async fn check_map(&self, version: MapVersion) -> Result<usize, BuildError>;
+    /// Merges `map` into this shard's, and returns the result.
+    async fn exchange_map(&self, map: ShardMap) -> Result<ShardMap, BuildError>;
+    /// Returns once each file of this shard is on its candidates, even if the shard `shard_id` has just lost any.
+    ///
+    /// The result is false if this shard can have lost files itself.
+    async fn repair(&self, context: Context, version: MapVersion, shard_id: Option<NodeId>)
+    -> Result<bool, BuildError>;
     /// Creates the object through which a worker stores the outputs of a job.
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputRef;
     /// Waits until a worker has committed the result of a job here. It serves a client whose scheduler has died.
@@ -65,7 +94,7 @@ pub trait Shard {
 /// A worker's write access to a shard, for one job.
 #[tercet::interface(concurrent)]
 pub trait Output {
-    /// Stores `data` durably, if it matches `digest`.
+    /// Stores `data` durably, here and on another shard, if it matches `digest`.
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob, BuildError>;
     /// Like [`Shard::pull`].
     async fn pull(&self, context: Context, digest: Digest, source: BlobRef) -> Result<Blob, BuildError>;
@@ -85,12 +114,23 @@ pub(crate) fn allow_verification<R: Remote>(shard: &R, digest: Digest) -> R {
     shard.with_timeout(MIN_GET_TIMEOUT + Duration::from_secs(digest.size / MIN_VERIFIED_BYTES_PER_SECOND))
 }
 
+/// Returns `shard` for writes that it confirms only with a map of at least `map_number`.
+pub(crate) fn attach_map_number<R: Remote>(shard: &R, map_number: u64) -> R {
+    shard.with_metadata(MAP_NUMBER_KEY, map_number.to_string())
+}
+
+fn read_map_number(context: &Context) -> u64 {
+    context.metadata().get(MAP_NUMBER_KEY).and_then(|text| text.parse().ok()).unwrap_or(0)
+}
+
 /// A shard that keeps its data in a directory.
 pub struct DiskShard {
     pub(crate) store: Store,
     pub(crate) large_blobs: Arc<LargeBlobs>,
     opened_at: Instant,
-    subscribers: Subscribers,
+    replica: Arc<Replica>,
+    /// Ends the tasks of `replica`.
+    _task_guard: DropGuard,
     jobs: Mutex<HashMap<JobId, Weak<JobState>>>,
     /// Has one permit for each byte of [`MAX_RETAINED_BYTES`].
     retention_budget: Arc<Semaphore>,
@@ -106,11 +146,13 @@ struct JobState {
 }
 
 impl DiskShard {
-    /// Opens or creates the shard in `directory`. It confirms no write until the leases of a previous process have ended.
-    pub fn open(directory: &Path) -> io::Result<Self> {
+    /// Opens or creates the shard in `directory`.
+    pub fn open(node: &Node, directory: &Path, options: ShardOptions) -> io::Result<Self> {
         let (store, retention_budget) = (Store::open(directory)?, Arc::new(Semaphore::new(MAX_RETAINED_BYTES)));
+        let (replica, _task_guard) = Replica::start(node, store.clone(), options)?;
         Ok(Self {
-            subscribers: Subscribers::new(&store),
+            replica,
+            _task_guard,
             store,
             large_blobs: Arc::default(),
             opened_at: Instant::now(),
@@ -119,21 +161,16 @@ impl DiskShard {
         })
     }
 
-    /// Returns once each client finds the files that were copied into the directory before [`Self::open`].
-    pub async fn wait_for_previous_leases(&self) {
-        self.subscribers.wait_for_previous_leases().await
-    }
-
     /// Starts a task that fails the health check of `node` while the disk cannot store blobs.
     pub fn spawn_disk_monitor(&self, node: Node) {
         tokio::spawn(self.store.clone().report_health(node));
     }
 
     pub(crate) fn create_output(&self, job_id: JobId) -> JobOutput {
-        let (store, subscribers) = (self.store.clone(), self.subscribers.clone());
+        let (store, replica) = (self.store.clone(), self.replica.clone());
         JobOutput {
             store,
-            subscribers,
+            replica,
             large_blobs: self.large_blobs.clone(),
             job: self.open_job(job_id),
             retention_budget: self.retention_budget.clone(),
@@ -166,7 +203,7 @@ impl Shard for DiskShard {
 
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob> {
         self.store.write_blob(digest, data).await?;
-        confirm_blob(&self.subscribers, &context, digest).await
+        confirm_blob(&self.replica, &context, digest).await
     }
 
     async fn share(&self, context: Context, digest: Digest) -> Result<BlobRef> {
@@ -175,7 +212,7 @@ impl Shard for DiskShard {
 
     async fn pull(&self, context: Context, digest: Digest, source: BlobRef) -> Result<Blob> {
         self.large_blobs.pull_blob(context.node(), &self.store, digest, source).await?;
-        confirm_blob(&self.subscribers, &context, digest).await
+        confirm_blob(&self.replica, &context, digest).await
     }
 
     async fn check_space(&self, size: u64) -> Result<()> {
@@ -186,18 +223,66 @@ impl Shard for DiskShard {
         self.store.read_record(key).await
     }
 
-    async fn write_record(&self, key: Digest, record: Record) -> Result<()> {
-        self.store.write_record(key, record).await?;
-        self.subscribers.announce_write(&key.hash).await;
-        Ok(())
+    async fn write_record(&self, context: Context, key: Digest, record: Record) -> Result<()> {
+        self.store.write_record(key, record.clone()).await?;
+        self.replica.confirm_record(read_map_number(&context), key, Some(record)).await
     }
 
     async fn discard_record(&self, key: Digest, version: u64) -> Result<()> {
         self.store.discard_record(key, version).await
     }
 
-    async fn subscribe(&self, context: Context, shard_ids: Vec<NodeId>) -> SubscriptionRef {
-        self.subscribers.add_subscriber(context.node(), self.store.clone(), shard_ids)
+    async fn look_up_blobs(&self, version: MapVersion, digests: Vec<Digest>) -> Result<Vec<BlobCopy>> {
+        self.replica.look_up_blobs(version, digests).await
+    }
+
+    async fn look_up_record(&self, version: MapVersion, key: Digest) -> Result<(RecordCopy, Authority)> {
+        self.replica.look_up_record(version, key).await
+    }
+
+    async fn confirm_record(&self, key: Digest) -> Result<()> {
+        self.replica.confirm_record(1, key, None).await
+    }
+
+    async fn put_copy(&self, version: MapVersion, digest: Digest, data: ByteStream) -> Result<()> {
+        self.replica.store_copy(version, Key::Blob(digest), self.store.write_blob(digest, data)).await
+    }
+
+    async fn write_record_copy(&self, version: MapVersion, key: Digest, record: Record, is_repair: bool) -> Result<()> {
+        let write = async {
+            if !is_repair {
+                self.store.write_record(key, record).await?;
+            } else if !self.store.repair_record(key, record).await? {
+                self.replica.mark_incomplete(Key::Record(key));
+            }
+            Ok(())
+        };
+        self.replica.store_copy(version, Key::Record(key), write).await
+    }
+
+    async fn mark_record(&self, version: MapVersion, key: Digest, record_version: u64) -> Result<()> {
+        let mark = async {
+            if self.store.read_record(key).await?.as_record().is_none_or(|record| record.version < record_version) {
+                self.replica.mark_incomplete(Key::Record(key));
+            }
+            Ok(())
+        };
+        self.replica.store_copy(version, Key::Record(key), mark).await
+    }
+
+    async fn check_map(&self, version: MapVersion) -> Result<usize> {
+        Ok(self.replica.check_map(version)?.count_replicated_shards())
+    }
+
+    async fn exchange_map(&self, map: ShardMap) -> Result<ShardMap> {
+        Ok(self.replica.merge_map(&map))
+    }
+
+    async fn repair(&self, context: Context, version: MapVersion, shard_id: Option<NodeId>) -> Result<bool> {
+        tokio::select! {
+            result = self.replica.repair_files(version, shard_id) => result,
+            () = context.cancelled() => Err(BuildError::Cancelled),
+        }
     }
 
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputRef {
@@ -226,7 +311,7 @@ impl Shard for DiskShard {
 pub(crate) struct JobOutput {
     store: Store,
     large_blobs: Arc<LargeBlobs>,
-    subscribers: Subscribers,
+    replica: Arc<Replica>,
     job: Arc<JobState>,
     retention_budget: Arc<Semaphore>,
 }
@@ -234,12 +319,12 @@ pub(crate) struct JobOutput {
 impl Output for JobOutput {
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob> {
         self.store.write_blob(digest, data).await?;
-        confirm_blob(&self.subscribers, &context, digest).await
+        confirm_blob(&self.replica, &context, digest).await
     }
 
     async fn pull(&self, context: Context, digest: Digest, source: BlobRef) -> Result<Blob> {
         self.large_blobs.pull_blob(context.node(), &self.store, digest, source).await?;
-        confirm_blob(&self.subscribers, &context, digest).await
+        confirm_blob(&self.replica, &context, digest).await
     }
 
     async fn commit(&self, result: JobResult) {
@@ -262,8 +347,8 @@ impl Output for JobOutput {
     }
 }
 
-async fn confirm_blob(subscribers: &Subscribers, context: &Context, digest: Digest) -> Result<Blob> {
-    subscribers.announce_write(&digest.hash).await;
+async fn confirm_blob(replica: &Arc<Replica>, context: &Context, digest: Digest) -> Result<Blob> {
+    replica.confirm_blob(read_map_number(context), digest).await?;
     Ok(Blob { digest, shard: Some(context.node().id()) })
 }
 
@@ -275,7 +360,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn shard_keeps_a_bounded_size_of_results() {
         let directory = tempfile::tempdir().unwrap();
-        let shard = DiskShard::open(directory.path()).unwrap();
+        let shard = DiskShard::open(&Node::builder().start().await.unwrap(), directory.path(), ShardOptions::default())
+            .unwrap();
         let log = Blob { digest: Digest::hash_bytes(HashFunction::Sha256, &[]), shard: None };
         let result = JobResult {
             exit_code: 0,

@@ -1,7 +1,7 @@
 //! A directory of blobs, each named by its digest, and of small records, each named by a key.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::HashSet,
     fs::{self, File},
     io::{self, Read},
     os::unix::fs::MetadataExt,
@@ -17,7 +17,7 @@ use tokio::{runtime::Runtime, sync::watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    BuildError, Digest, HashFunction, Record, RecordCopy, Result,
+    BuildError, Digest, HashFunction, Key, Record, RecordCopy, Result,
     disk::{DiskState, OpenDirectory, ReadMonitor, check_disk, describe_stall, monitor_disk},
     file_id::read_file_id,
     run_blocking,
@@ -29,8 +29,8 @@ const UPLOAD_PREFIX: &str = "upload-";
 const UPLOAD_SUFFIX_LENGTH: usize = 6;
 const SHA256_PREFIX: &str = "sha256-";
 const RECORD_EXTENSION: &str = "record";
-/// An empty file that exists once the shard has granted a lease on its misplaced files.
-const LEASE_MARKER_FILE: &str = "node.leases";
+/// The file of the shard map. It starts with a line that has its own ID, in hexadecimal.
+const MAP_FILE: &str = "node.map";
 
 /// Runs all writes. On a stalled disk they block its threads, and leave those of the reads.
 static WRITE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("the runtime for writes starts"));
@@ -43,10 +43,10 @@ pub struct Store {
     unsynced_paths: Arc<Mutex<Vec<PathBuf>>>,
     /// Orders renames with removals. No search takes it, because a stalled disk blocks its holder.
     rename_lock: Arc<Mutex<()>>,
-    /// The files that are unreadable, corrupt or out of date, and were not removed. They count as absent until a write.
+    /// The files that were found to be unreadable, corrupt or out of date. They count as absent until a write.
     damaged_paths: Arc<Mutex<HashSet<PathBuf>>>,
-    /// Leaves the other threads and cores to reads, however many clients subscribe.
-    scan_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Changes when a blob is found to be damaged.
+    damage: watch::Sender<()>,
     reads: Arc<ReadMonitor>,
     /// While it is set, writes fail at once, so that they go to other shards.
     is_stalled: watch::Sender<bool>,
@@ -76,7 +76,7 @@ impl Store {
             unsynced_paths: Arc::default(),
             rename_lock: Arc::default(),
             damaged_paths: Arc::default(),
-            scan_lock: Arc::default(),
+            damage: watch::Sender::default(),
             reads: Arc::default(),
             is_stalled: watch::Sender::new(false),
         })
@@ -99,20 +99,37 @@ impl Store {
         self.abandon_if_stalled(check_disk(self.directory.clone(), size)).await
     }
 
-    /// Returns false only if [`Self::create_lease_marker`] has never succeeded in this directory.
-    pub fn may_have_granted_leases(&self) -> bool {
-        self.directory.path.join(LEASE_MARKER_FILE).try_exists().unwrap_or(true)
+    /// Returns what [`Self::write_map_file`] has stored, and whether the file is the original, unlike one of a backup.
+    pub fn load_map_file(&self) -> io::Result<Option<(Vec<u8>, bool)>> {
+        let mut content = Vec::new();
+        let read_file = |mut file: File| file.read_to_end(&mut content).and_then(|_| read_file_id(&file));
+        let file_id = match File::open(self.directory.path.join(MAP_FILE)).and_then(read_file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_file_unreadable(&error) => return Ok(None),
+            result => result?,
+        };
+        let mut lines = content.splitn(2, |&byte| byte == b'\n');
+        let is_original = lines.next() == Some(hex::encode(file_id).as_bytes());
+        Ok(lines.next().map(|content| (content.to_vec(), is_original)))
     }
 
-    /// Creates [`LEASE_MARKER_FILE`] durably. If it exists, this also succeeds on a disk that takes no writes.
-    pub async fn create_lease_marker(&self) -> Result<()> {
-        let (store, path) = (self.clone(), self.directory.path.join(LEASE_MARKER_FILE));
-        let marker_path = path.clone();
-        if self.access_files(move || Ok(marker_path.try_exists()?)).await? {
-            return Ok(());
-        }
-        let create_content = |_: &File| Ok(tercet::Bytes::new().into());
-        self.abandon_if_stalled(async move { store.write_file(path, create_content, |_| Ok(true)).await }).await
+    /// Replaces the content of [`MAP_FILE`] durably.
+    pub async fn write_map_file(&self, content: String) -> Result<()> {
+        let (store, path) = (self.clone(), self.directory.path.join(MAP_FILE));
+        let encode_file = move |file: &File| {
+            Ok(tercet::Bytes::from(format!("{}\n{content}\n", hex::encode(read_file_id(file)?))).into())
+        };
+        self.abandon_if_stalled(async move { store.write_file(path, encode_file, |_| Ok(true)).await }).await
+    }
+
+    /// Returns a receiver that is notified when a blob is found to be damaged.
+    pub fn subscribe_to_damage(&self) -> watch::Receiver<()> {
+        self.damage.subscribe()
+    }
+
+    /// Returns whether this process has found the blob `digest` to be damaged, and has not stored it since.
+    pub fn has_damaged_blob(&self, digest: Digest) -> bool {
+        let damaged_paths = self.damaged_paths.lock();
+        !damaged_paths.is_empty() && damaged_paths.contains(&self.locate_file(digest))
     }
 
     /// Returns those of `digests` that are stored durably.
@@ -121,9 +138,7 @@ impl Store {
         self.access_files(move || {
             let mut found_digests = Vec::new();
             for digest in digests {
-                if store.inspect_blob(digest)?.is_some()
-                    && !store.damaged_paths.lock().contains(&store.locate_file(digest))
-                {
+                if store.inspect_blob(digest)?.is_some() && !store.has_damaged_blob(digest) {
                     found_digests.push(digest);
                 }
             }
@@ -135,24 +150,32 @@ impl Store {
         .await
     }
 
-    /// Returns what `select_file` returns for the hash of each blob and of each record's digest.
-    ///
-    /// Scans run one at a time. Dropping the future ends its scan.
-    pub async fn scan_files(
-        &self,
-        select_file: impl Fn([u8; 32]) -> Option<u32> + Send + 'static,
-    ) -> Result<BTreeSet<u32>> {
+    /// Returns the blobs and records whose hashes satisfy `is_selected`. Dropping the future ends the scan.
+    pub async fn list_files(&self, is_selected: impl Fn(Digest) -> bool + Send + 'static) -> Result<Vec<Key>> {
         let (directory, token) = (self.directory.clone(), CancellationToken::new());
         let _cancel_guard = token.clone().drop_guard();
-        let lock = self.scan_lock.clone().lock_owned().await;
         self.access_files(move || {
-            let (_lock, mut selection) = (lock, BTreeSet::new());
+            let mut keys = Vec::new();
             for entry in directory.path.read_dir()?.take_while(|_| !token.is_cancelled()) {
-                selection.extend(entry?.file_name().to_str().and_then(parse_hash).and_then(&select_file));
+                let entry = entry?;
+                match entry.file_name().to_str().and_then(parse_file_name).filter(|key| is_selected(key.digest())) {
+                    Some(Key::Blob(digest)) => match entry.path().metadata() {
+                        Ok(metadata) => keys.push(Key::Blob(Digest { size: metadata.len(), ..digest })),
+                        Err(error) if error.kind() == io::ErrorKind::NotFound || is_media_error(&error) => {}
+                        Err(error) => return Err(error.into()),
+                    },
+                    key => keys.extend(key),
+                }
             }
-            Ok(selection)
+            Ok(keys)
         })
         .await
+    }
+
+    /// Returns the content of the blob `digest`, which the receiver must verify.
+    pub async fn open_unverified_blob(&self, digest: Digest) -> Result<ByteStream> {
+        let path = self.locate_file(digest);
+        self.access_files(move || Ok(FileOptions::new().immutable(true).create_stream(File::open(path)?)?)).await
     }
 
     /// Verifies the whole blob `digest`, and returns its content from `offset` on.
@@ -268,6 +291,23 @@ impl Store {
         self.abandon_if_stalled(async move { store.write_file(path, encode_record, is_replaceable).await }).await
     }
 
+    /// Stores a `record` that another shard has had for a while, unless that could hide a later one.
+    ///
+    /// Returns false if this shard's copy cannot be ordered before or after it.
+    pub async fn repair_record(&self, key: Digest, record: Record) -> Result<bool> {
+        let copy = self.read_record(key).await?;
+        if !copy.is_replaced_by(&record) {
+            return Ok(copy
+                .as_record()
+                .is_some_and(|stored| *stored == record || record.version > 0 && stored.version > 0));
+        }
+        let (store, path, new_record) = (self.clone(), self.locate_record(key), record.clone());
+        let encode_record = move |file: &File| Ok(new_record.encode_file(key, read_file_id(file)?).into());
+        let is_replaceable = move |path: &Path| Ok(load_record(key, path)?.is_replaced_by(&record));
+        self.abandon_if_stalled(async move { store.write_file(path, encode_record, is_replaceable).await }).await?;
+        Ok(true)
+    }
+
     /// Stops reporting the record of `key`, unless it has at least `version`. A full disk can still remove it.
     pub async fn discard_record(&self, key: Digest, version: u64) -> Result<()> {
         let (store, path) = (self.clone(), self.locate_record(key));
@@ -339,9 +379,11 @@ impl Store {
         let _lock = self.rename_lock.lock();
         if path.metadata().is_ok_and(|metadata| metadata.ino() == inode) {
             tracing::warn!(?path, ?read_error, "a blob cannot be read or does not match its digest");
-            if read_error.is_some() || fs::remove_file(&path).is_err() {
-                self.damaged_paths.lock().insert(path);
+            self.damaged_paths.lock().insert(path.clone());
+            if read_error.is_none() {
+                _ = fs::remove_file(path);
             }
+            self.damage.send_replace(());
         }
     }
 
@@ -393,9 +435,16 @@ impl Store {
     }
 }
 
-/// Returns the hash in the `name` of a blob's or record's file.
-fn parse_hash(name: &str) -> Option<[u8; 32]> {
-    hex::FromHex::from_hex(name.strip_prefix(SHA256_PREFIX).unwrap_or(name).split('.').next()?).ok()
+/// Returns the key of a blob's or record's file. The name of a blob lacks its size, which is 0 in the result.
+fn parse_file_name(name: &str) -> Option<Key> {
+    let (function, name) =
+        name.strip_prefix(SHA256_PREFIX).map_or((HashFunction::Blake3, name), |name| (HashFunction::Sha256, name));
+    let parse_digest = |hash, size| Some(Digest { function, hash: hex::FromHex::from_hex(hash).ok()?, size });
+    match Vec::from_iter(name.split('.'))[..] {
+        [hash] => parse_digest(hash, 0).map(Key::Blob),
+        [hash, size, RECORD_EXTENSION] => parse_digest(hash, size.parse().ok()?).map(Key::Record),
+        _ => None,
+    }
 }
 
 fn create_upload(directory: &Path) -> io::Result<NamedTempFile> {
@@ -489,7 +538,7 @@ mod tests {
         let ((file_sender, mut files), (resume_sender, resumes)) =
             (tokio::sync::mpsc::unbounded_channel(), std::sync::mpsc::channel());
         tokio::select! {
-            result = store.scan_files(move |hash| file_sender.send(hash).ok().and_then(|()| resumes.recv().ok())) => panic!("{result:?}"),
+            result = store.list_files(move |digest| file_sender.send(digest).is_ok() && resumes.recv() == Ok(())) => panic!("{result:?}"),
             _ = files.recv() => {}
         }
         drop(resume_sender);

@@ -2,8 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
-    fs,
-    io::{self, ErrorKind},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -13,7 +11,7 @@ use futures_util::stream;
 use tercet::{Node, Remote, ReplicaSet, Uri};
 use tokio::sync::watch;
 
-use crate::{lease::Lease, mount::Mount, placement::LIST_LEASE_DURATION, role::URI_FILE};
+use crate::mount::Mount;
 
 /// The URI for `tercet top` and `tercet health`.
 pub const ADMINISTRATION_URI_FILE: &str = "administration.uri";
@@ -29,33 +27,30 @@ pub fn load_uris(paths: &[PathBuf]) -> Result<Vec<Uri>> {
 
 /// Returns a set that follows the URIs in `paths`. It keeps a member while its file or directory cannot be read.
 pub fn watch_members<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<ReplicaSet<R>> {
-    Ok(watch_list(node, paths)?.0)
+    let list = watch_uris(paths)?;
+    let members = ReplicaSet::new(node, list.borrow().clone());
+    members.follow_uris(stream::unfold(list, |mut list| async move {
+        list.changed().await.ok()?;
+        let uris = list.borrow_and_update().clone();
+        Some((uris, list))
+    }));
+    Ok(members)
 }
 
-/// Like [`watch_members`]. The lease is valid while the set has each change that is older than [`LIST_LEASE_DURATION`].
-pub fn watch_list<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<(ReplicaSet<R>, watch::Receiver<Lease>)> {
-    let lease = Lease::start(LIST_LEASE_DURATION);
-    let (lease_sender, lease_receiver) = watch::channel(lease);
+/// Returns the URIs in `paths`, which are read again every second. One stays while its file or directory cannot be read.
+pub fn watch_uris(paths: Vec<PathBuf>) -> Result<watch::Receiver<Vec<Uri>>> {
     let files = expand_directories(&paths)?.into_iter();
-    let uris = files.map(|file| Ok((file.clone(), load_entry(&file)?))).collect::<Result<_>>()?;
+    let mut uris = files.map(|file| Ok((file.clone(), load_entry(&file)?))).collect::<Result<_>>()?;
     check_conflicts(&uris)?;
-    let members = ReplicaSet::new(node, list_uris(&uris));
-    members.follow_uris(stream::unfold(
-        (paths, uris, lease, lease_sender),
-        |(paths, mut uris, lease, lease_sender)| async move {
-            // The set has applied the previous item by now.
-            lease_sender.send_replace(lease);
-            tokio::time::sleep(RELOAD_INTERVAL).await;
-            let new_lease = Lease::start(LIST_LEASE_DURATION);
-            let reload = tokio::task::spawn_blocking(move || {
-                let is_complete = reload_uris(&paths, &mut uris).inspect_err(warn_of_error).unwrap_or(false);
-                let lease = if is_complete { new_lease } else { lease };
-                (list_uris(&uris), (paths, uris, lease, lease_sender))
-            });
-            reload.await.ok()
-        },
-    ));
-    Ok((members, lease_receiver))
+    let (sender, receiver) = watch::channel(list_uris(&uris));
+    // A read that blocks must not delay the end of the process, as one on the runtime's threads would.
+    std::thread::Builder::new().name("uri-files".into()).spawn(move || {
+        while sender.send(list_uris(&uris)).is_ok() {
+            std::thread::sleep(RELOAD_INTERVAL);
+            _ = reload_uris(&paths, &mut uris).inspect_err(warn_of_error);
+        }
+    })?;
+    Ok(receiver)
 }
 
 fn list_uris(uris: &UrisByFile) -> Vec<Uri> {
@@ -63,23 +58,19 @@ fn list_uris(uris: &UrisByFile) -> Vec<Uri> {
 }
 
 /// Updates `uris` from the files in `paths`. One unreadable file does not affect the others.
-///
-/// Returns false if a new file, which other nodes may have loaded, is unreadable or can be in an unmounted directory.
-fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<bool> {
-    let (mut files, mut is_complete) = (BTreeSet::from_iter(expand_directories(paths)?), true);
+fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<()> {
+    let mut files = BTreeSet::from_iter(expand_directories(paths)?);
     forget_moved_files(&files, uris);
     // A directory that has disappeared is taken for a file. Its members stay.
     let directories = BTreeSet::from_iter(uris.keys().filter_map(|file| file.parent()).map(Path::to_owned));
-    // The target of a dangling link can be unmounted. A hidden one that never held a URI is an editor's lock file.
-    let is_hidden = |file: &Path| file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
-    let is_member_link = |file: &Path| file.is_symlink() && (uris.contains_key(file) || !is_hidden(file));
+    // The target of a dangling link can be unmounted.
+    let is_member_link = |file: &Path| file.is_symlink() && uris.contains_key(file);
     files.retain(|file| directories.contains(file) || is_member_link(file) || !matches!(file.try_exists(), Ok(false)));
     // A listed directory that has other files is mounted, if perhaps anew.
     let used_directories = BTreeSet::from_iter(files.iter().filter_map(|file| file.parent()).map(Path::to_owned));
     for (file, (_, mount)) in &*uris {
         let is_in_used_directory = file.parent().is_some_and(|parent| used_directories.contains(parent));
         if !is_in_used_directory && mount.is_file_unmounted(file) {
-            is_complete &= paths.contains(file) || file.ends_with(URI_FILE);
             files.insert(file.clone());
         }
     }
@@ -88,24 +79,10 @@ fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<bool> {
     for file in files {
         match load_entry(&file) {
             Ok(entry) => _ = uris.insert(file, entry),
-            Err(error) => {
-                let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
-                is_complete &= uris.contains_key(&file)
-                    || match kind {
-                        // No other node joins through a node's own directory.
-                        Some(ErrorKind::NotFound) => uris.contains_key(&file.join(URI_FILE)),
-                        // A copy leaves an empty file on a full disk, and zeros after a crash.
-                        Some(ErrorKind::InvalidData) => {
-                            !(file.is_file() && fs::read(&file).is_ok_and(|bytes| bytes.iter().all(|&byte| byte == 0)))
-                        }
-                        kind => kind == Some(ErrorKind::IsADirectory),
-                    };
-                warn_of_error(&error);
-            }
+            Err(error) => warn_of_error(&error),
         }
     }
-    _ = check_conflicts(uris).inspect_err(warn_of_error);
-    Ok(is_complete)
+    check_conflicts(uris)
 }
 
 /// Removes each file from `uris` that is not among `files`, if one that is has the same URI.

@@ -7,4 +7,4 @@ inputs as missing.
 
 **Fix.** It ignores the location of a shard that has left, and searches for the inputs again before each resubmission.
 
-**Test.** `blob_of_a_shard_that_has_left_is_missing`.
+**Test.** `file_of_two_shards_that_are_down_is_missing_only_once_both_are_removed`.

@@ -8,12 +8,11 @@ use tokio::time::Instant;
 
 use super::Client;
 use crate::{
-    Blob, BuildError, Entry, Job, JobId, JobResult, Result,
+    BuildError, Entry, Job, JobId, JobResult, Result,
     error::{Backoff, retry_operation},
     input_list::pack_inputs,
     member::{abandon_if_suspect, get_member, wait_for_member},
     placement::avoid_member,
-    run_transfers,
     scheduler::Execution,
 };
 
@@ -34,7 +33,7 @@ impl Client {
     /// Runs `job`. Dropping the future cancels it.
     pub async fn execute_job(&self, job: &Job) -> Result<Execution> {
         let (job_id, mut attempts) = (rand::random(), Attempts::default());
-        let mut execution = match self.submit_job(job_id, job, &mut attempts).await {
+        let execution = match self.submit_job(job_id, job, &mut attempts).await {
             // A worker does not need its scheduler to finish, so the first submission races with a new one.
             Err(error) if error.is_transient() => tokio::select! {
                 biased;
@@ -43,14 +42,9 @@ impl Client {
             },
             execution => execution?,
         };
-        let JobResult { outputs, stdout, stderr, .. } = &mut execution.result;
-        let blobs = outputs.iter_mut().filter_map(Entry::blob_mut).chain([stdout, stderr]);
-        run_transfers(Vec::from_iter(blobs).into_iter().map(|blob| self.place_output(blob))).await?;
+        let JobResult { outputs, stdout, stderr, .. } = &execution.result;
+        outputs.iter().filter_map(Entry::blob).chain([*stdout, *stderr]).for_each(|blob| _ = self.cache_location(blob));
         Ok(execution)
-    }
-
-    async fn place_output(&self, blob: &mut Blob) -> Result<()> {
-        self.place_blob(*blob).await.map(|placed_blob| *blob = placed_blob)
     }
 
     async fn submit_job(&self, job_id: JobId, job: &Job, attempts: &mut Attempts) -> Result<Execution> {
@@ -109,7 +103,7 @@ impl Client {
     /// Waits at every shard. That also tells a worker without a scheduler that its job is still needed.
     async fn wait_for_result(&self, job_id: JobId) -> JobResult {
         let call_shard = async |id| {
-            let shard = get_member(&self.shards.members, id)?.with_timeout(EXECUTION_TIMEOUT);
+            let shard = get_member(self.shards.members(), id)?.with_timeout(EXECUTION_TIMEOUT);
             shard.wait_for_result(job_id).cancel_on_drop().await?
         };
         let wait_on_shard = async |id| loop {
@@ -118,7 +112,7 @@ impl Client {
                 Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
             }
         };
-        match Vec::from_iter(self.shards.members.list_ids().into_iter().map(|id| Box::pin(wait_on_shard(id)))) {
+        match Vec::from_iter(self.shards.members().list_ids().into_iter().map(|id| Box::pin(wait_on_shard(id)))) {
             waits if waits.is_empty() => std::future::pending().await,
             waits => select_all(waits).await.0,
         }
@@ -128,10 +122,10 @@ impl Client {
     async fn is_job_running(&self, job_id: JobId) -> bool {
         let ask_shard = |id| {
             retry_operation(move || async move {
-                wait_for_member(&self.shards.members, id).await?.has_worker(job_id).await?
+                wait_for_member(self.shards.members(), id).await?.has_worker(job_id).await?
             })
         };
-        let answers = FuturesUnordered::from_iter(self.shards.members.list_ids().into_iter().map(ask_shard));
+        let answers = FuturesUnordered::from_iter(self.shards.members().list_ids().into_iter().map(ask_shard));
         answers.any(async |answer| matches!(answer, Ok(true))).await
     }
 }

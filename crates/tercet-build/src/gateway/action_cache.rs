@@ -1,5 +1,7 @@
 //! The `ActionCache` service: an `ActionResult` is a shard's record under the action's digest.
 
+use std::time::Duration;
+
 use prost::Message;
 use tercet::Bytes;
 use tonic::{Request, Response, Status};
@@ -11,14 +13,18 @@ use super::{
     download_message,
     tree::download_directories,
 };
-use crate::{BuildError, Client, Digest, HashFunction, Result};
+use crate::{BuildError, Client, Digest, HashFunction, Result, client::records::RecordLookup};
+
+/// A lookup that the shards cannot decide for this long runs the action. It allows for the restart of a shard.
+const LOOKUP_RETRY_PERIOD: Duration = Duration::from_secs(5);
 
 #[tonic::async_trait]
 impl ActionCache for Gateway {
     async fn get_action_result(&self, request: Request<api::GetActionResultRequest>) -> Reply<api::ActionResult> {
         let api::GetActionResultRequest { action_digest, digest_function, .. } = request.into_inner();
         let action = parse_digest(parse_function(digest_function)?, action_digest.as_ref())?;
-        let result = verify_result(&self.client, action, self.client.read_record(action).await?).await?;
+        // Bazel fails a build after any other status, and runs the action after this one.
+        let result = look_up_result(&self.client, action).await.1;
         result.map(Response::new).ok_or_else(|| Status::not_found(format!("action {action} has no cached result")))
     }
 
@@ -31,12 +37,16 @@ impl ActionCache for Gateway {
     }
 }
 
+/// Returns the lookup of the record of `action`, if the shards can decide it, and the result if that can be served.
+pub async fn look_up_result(client: &Client, action: Digest) -> (Option<RecordLookup>, Option<api::ActionResult>) {
+    let log_error = |error: &BuildError| tracing::debug!(%error, "the cache lookup of {action} is undecided");
+    let lookup = client.look_up_record(action, Some(LOOKUP_RETRY_PERIOD)).await.inspect_err(log_error).ok();
+    let record = lookup.as_ref().and_then(|lookup| lookup.content.clone());
+    (lookup, verify_result(client, action, record).await.inspect_err(log_error).unwrap_or(None))
+}
+
 /// Returns the result in the `record` of `action`, unless that is malformed or one of its blobs is missing.
-pub async fn verify_result(
-    client: &Client,
-    action: Digest,
-    record: Option<Bytes>,
-) -> Result<Option<api::ActionResult>> {
+async fn verify_result(client: &Client, action: Digest, record: Option<Bytes>) -> Result<Option<api::ActionResult>> {
     // The records of releases 0.1.0 and 0.2.0 have no checksum, but no unknown field either.
     let decode_result = |record: Bytes| {
         api::ActionResult::decode(&record[..]).ok().filter(|result| result.encoded_len() == record.len())

@@ -62,9 +62,11 @@ impl From<BuildError> for Status {
             | BuildError::OutputRefused(_)
             | BuildError::SpaceInUse => Code::ResourceExhausted,
             BuildError::OutputType(_) => Code::FailedPrecondition,
-            BuildError::Call(_) | BuildError::Unavailable(_) | BuildError::Io(_) | BuildError::BufferFull(_) => {
-                Code::Unavailable
-            }
+            BuildError::Call(_)
+            | BuildError::Unavailable(_)
+            | BuildError::Io(_)
+            | BuildError::BufferFull(_)
+            | BuildError::StaleMap { .. } => Code::Unavailable,
         };
         Self::new(code, error.to_string())
     }

@@ -7,7 +7,7 @@ use prost::Message;
 use tonic::Code;
 
 use super::{
-    action_cache::verify_result,
+    action_cache::look_up_result,
     api::{self, command::OutputDirectoryFormat},
     convert::{encode_execution_error, parse_digest},
     download_message,
@@ -30,18 +30,15 @@ pub async fn respond_to_action(client: Arc<Client>, action: Digest, skip_cache_l
 /// The cache is optional, except with `skip_cache_lookup`: the response then confirms that the old result is replaced.
 async fn run_action(client: &Client, action_digest: Digest, skip_cache_lookup: bool) -> Result<api::ExecuteResponse> {
     // The lookup precedes the command, so that a slow execution does not replace the result of a later one.
-    let mut lookup = None;
-    if !skip_cache_lookup && !client.has_shard_outage(action_digest).await {
-        lookup = client.look_up_record(action_digest).await.ok();
-        let record = lookup.as_ref().and_then(|lookup| lookup.content.clone());
-        if let Ok(result @ Some(_)) = verify_result(client, action_digest, record).await {
-            return Ok(api::ExecuteResponse { result, cached_result: true, ..Default::default() });
-        }
+    let (mut lookup, result) =
+        if skip_cache_lookup { (None, None) } else { look_up_result(client, action_digest).await };
+    if result.is_some() {
+        return Ok(api::ExecuteResponse { result, cached_result: true, ..Default::default() });
     }
     let function = action_digest.function;
     let action: api::Action = download_message(client, action_digest).await?;
     if skip_cache_lookup && !action.do_not_cache {
-        lookup = Some(client.look_up_record(action_digest).await?);
+        lookup = Some(client.look_up_record(action_digest, None).await?);
     }
     let (command, inputs) = tokio::try_join!(
         download_message::<api::Command>(client, parse_digest(function, action.command_digest.as_ref())?),

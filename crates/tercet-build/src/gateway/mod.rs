@@ -68,8 +68,6 @@ pub async fn serve_until(
     drain_timeout: Duration,
 ) -> Result<(), tonic::transport::Error> {
     let termination = termination.shared();
-    // A connection can outlive this future, and keeps `client`.
-    let _guard = client.create_subscription_guard();
     let gateway = Gateway { client: Arc::new(client) };
     let service = Server::builder()
         .add_service(CapabilitiesServer::new(gateway.clone()))

@@ -8,14 +8,16 @@ use std::{
 use futures_util::future::try_join_all;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use tempfile::TempDir;
-use tercet::Node;
+use tercet::{Node, Uri};
 use tercet_build::{
-    Client, Digest, Entry, EntryKind, HashFunction, Job, JobPath, JobResult,
+    Client, Digest, Entry, EntryKind, HashFunction, Job, JobPath, JobResult, ShardSet,
     cluster::{Cluster, ClusterSize, Process, list_uri_files},
     role::{load_uris, watch_members},
     scheduler::{LeastLoadScheduler, SchedulerRef},
 };
 use tokio::process::Command;
+
+use crate::shards::{load_shard_uris, wait_for_repair};
 
 /// One shard, two workers, one scheduler and a client.
 pub struct Fixture {
@@ -56,6 +58,7 @@ impl Fixture {
         let [shard_count, worker_count, scheduler_count] = [shard_count, 2, 1].map(|count| count.try_into().unwrap());
         let size = ClusterSize { shard_count, worker_count, scheduler_count };
         let cluster = Cluster::start(directory.path(), size, create_command).await.unwrap();
+        wait_for_repair(&load_shard_uris(&cluster)).await;
         Self { client: connect_client(&cluster).await, cluster, directory }
     }
 }
@@ -67,22 +70,25 @@ pub fn create_command(role: &str) -> Command {
 }
 
 pub async fn connect_client(cluster: &Cluster) -> Client {
-    connect_to_shards(cluster, 0..cluster.shards.len()).await
+    connect_node(&Node::builder().start().await.unwrap(), cluster).await
 }
 
-/// Returns a client whose list has only the shards at `indices`.
-pub async fn connect_to_shards(cluster: &Cluster, indices: Range<usize>) -> Client {
+pub async fn connect_node(node: &Node, cluster: &Cluster) -> Client {
     let [shards, schedulers] =
-        [&cluster.shards[indices], &cluster.schedulers].map(|role| load_uris(&list_uri_files(role)).unwrap());
-    Client::connect(&Node::builder().start().await.unwrap(), &shards, &schedulers).await.unwrap()
+        [&cluster.shards, &cluster.schedulers].map(|role| load_uris(&list_uri_files(role)).unwrap());
+    Client::connect(node, &shards, &schedulers).await.unwrap()
+}
+
+pub async fn connect_shard_set(node: &Node, uris: Vec<Uri>) -> ShardSet {
+    ShardSet::connect(node, tokio::sync::watch::channel(uris).1).await
 }
 
 /// Runs `job` once on each worker. A scheduler of all workers would choose one twice while it does not reach the other.
 pub async fn execute_on_each_worker(cluster: &Cluster, job: &Job) -> Vec<JobResult> {
     let node = Node::bind("127.0.0.1:0").await.unwrap();
+    let shards = connect_shard_set(&node, load_shard_uris(cluster)).await;
     let calls = (0..).zip(list_uri_files(&cluster.workers)).map(|(job_id, uri_file)| {
-        let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
-        let scheduler = LeastLoadScheduler::new(shards, watch_members(&node, vec![uri_file]).unwrap());
+        let scheduler = LeastLoadScheduler::new(shards.clone(), watch_members(&node, vec![uri_file]).unwrap());
         SchedulerRef::new(&node, scheduler).execute(u64::MAX - job_id, job.clone()).timeout(job.timeout)
     });
     try_join_all(calls).await.unwrap().into_iter().map(|execution| execution.unwrap().result).collect()

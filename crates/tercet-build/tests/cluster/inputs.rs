@@ -8,7 +8,7 @@ use std::{
 
 use tercet::{ByteStream, Bytes, Call, Context, Node, ReplicaSet};
 use tercet_build::{
-    Blob, BuildError, Digest, EntryKind, JobId,
+    Blob, BuildError, Digest, EntryKind, JobId, MapVersion, ShardMap,
     cluster::list_uri_files,
     role::load_uris,
     scheduler::{Execution, LeastLoadScheduler, SchedulerRef},
@@ -28,6 +28,8 @@ type DownloadReply = oneshot::Sender<Result<ByteStream, BuildError>>;
 trait InputShard {
     async fn get(&self, digest: Digest, offset: u64) -> Result<ByteStream, BuildError>;
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputRef;
+    async fn check_map(&self, version: MapVersion) -> Result<usize, BuildError>;
+    async fn exchange_map(&self, map: ShardMap) -> Result<ShardMap, BuildError>;
 }
 
 /// Lets the test answer each `get`.
@@ -43,6 +45,14 @@ impl InputShard for MockShard {
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputRef {
         self.1.open_output(context, job_id).await
     }
+
+    async fn check_map(&self, version: MapVersion) -> Result<usize, BuildError> {
+        self.1.check_map(version).await
+    }
+
+    async fn exchange_map(&self, map: ShardMap) -> Result<ShardMap, BuildError> {
+        self.1.exchange_map(map).await
+    }
 }
 
 /// A job on the first worker, whose inputs come from a [`MockShard`].
@@ -56,10 +66,13 @@ impl MockJob {
     async fn start(fixture: &Fixture, script: &str, inputs: &[(&str, &str)]) -> Self {
         let (shard_node, node) = tokio::try_join!(Node::bind("127.0.0.1:0"), Node::bind("127.0.0.1:0")).unwrap();
         let (sender, downloads) = mpsc::unbounded_channel();
-        let shard = MockShard(sender, DiskShard::open(&fixture.directory.path().join("mock")).unwrap());
+        let shard = MockShard(
+            sender,
+            DiskShard::open(&shard_node, &fixture.directory.path().join("mock"), Default::default()).unwrap(),
+        );
         let shard_uri = shard_node.publish("shard", &InputShardRef::new(&shard_node, shard)).unwrap();
         let workers = ReplicaSet::new(&node, load_uris(&list_uri_files(&fixture.cluster.workers[..1])).unwrap());
-        let scheduler = LeastLoadScheduler::new(ReplicaSet::new(&node, [shard_uri]), workers);
+        let scheduler = LeastLoadScheduler::new(connect_shard_set(&node, vec![shard_uri]).await, workers);
         let create_input = |&(path, text)| {
             let blob = Blob { digest: hash_text(text), shard: Some(shard_node.id()) };
             create_entry(path, EntryKind::File { blob, is_executable: true })

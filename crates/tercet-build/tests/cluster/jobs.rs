@@ -103,7 +103,7 @@ async fn worker_cannot_write_to_an_input_or_after_its_attempt_has_ended() {
     let worker_uri = worker_node.publish("worker", &WorkerRef::new(&worker_node, StalledWorker(sender))).unwrap();
     let shard_uris = load_uris(&list_uri_files(&cluster.shards)).unwrap();
     let scheduler = LeastLoadScheduler::new(
-        ReplicaSet::new(&scheduler_node, shard_uris),
+        connect_shard_set(&scheduler_node, shard_uris).await,
         ReplicaSet::new(&scheduler_node, [worker_uri]),
     );
     let job = create_job("true", vec![upload_input(client, "input", "content").await], &[]);

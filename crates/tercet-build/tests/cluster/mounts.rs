@@ -116,13 +116,15 @@ async fn shard_whose_disk_is_unmounted_during_its_start_writes_nothing_to_the_mo
         return;
     }
     let directory = prepare_directory("mkdir disk shard-0; mount --bind disk shard-0");
-    let Fixture { cluster, directory, .. } = &mut Fixture::start_in(directory).await;
-    // The shard removes the second file when it opens its store, and then waits because of the first.
-    run_script(directory.path(), "touch disk/node.leases disk/upload-Ab12Cd");
-    cluster.shards[0].send_signal(Signal::KILL).unwrap();
+    let fixture = &mut Fixture::start_in(directory).await;
+    fixture.kill_shard(0).await;
+    let Fixture { cluster, directory, .. } = fixture;
+    // The shard removes the second file when it opens its store, and then blocks while it opens the first.
+    run_script(directory.path(), "mkfifo disk/fifo; mv disk/fifo disk/node.map; touch disk/upload-Ab12Cd");
     let (_, ()) = tokio::join!(cluster.shards[0].restart(), async {
         wait_until(|| !directory.path().join("disk/upload-Ab12Cd").exists()).await;
-        run_script(directory.path(), "umount -l shard-0");
+        // Opening the FIFO waits for the shard to do so.
+        run_script(directory.path(), "exec 3>disk/node.map; umount -l shard-0");
     });
     assert!(!directory.path().join("shard-0/node.uri").exists());
 }

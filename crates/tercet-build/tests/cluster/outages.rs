@@ -1,17 +1,10 @@
 //! An error is not absence, and one node's failure costs only that node.
 
-use std::{
-    fs,
-    net::TcpListener,
-    os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
-    process::Stdio,
-    time::Duration,
-};
+use std::{fs, net::TcpListener, os::unix::fs::MetadataExt, path::Path, process::Stdio, time::Duration};
 
-use futures_util::{FutureExt, future::join_all};
+use futures_util::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
-use tercet::{Bytes, Health, Node, ReplicaSet};
+use tercet::{Bytes, Health, Node};
 use tercet_build::{
     BuildError, Client, Record,
     cluster::list_uri_files,
@@ -20,18 +13,16 @@ use tercet_build::{
 };
 use tokio::io::{AsyncBufReadExt, BufReader};
 
-use crate::fixture::*;
+use crate::{fixture::*, shards::locate_shard_blob};
 
 #[tokio::test]
 async fn requests_wait_for_a_shard_that_restarts() {
     let Fixture { client, cluster, .. } = &mut Fixture::start_shards(2).await;
     let texts = Vec::from_iter((0..20).map(|index| index.to_string()));
     let digests = Vec::from_iter(texts.iter().map(|text| hash_text(text)));
-    // Half of these are not on their home shard.
-    let writer = connect_to_shards(cluster, 0..1).await;
     for (text, &digest) in texts.iter().zip(&digests) {
-        writer.upload_bytes(digest, text.clone().into()).await.unwrap();
-        writer.write_record(digest, "record".into()).await.unwrap();
+        client.upload_bytes(digest, text.clone().into()).await.unwrap();
+        client.write_record(digest, "record".into()).await.unwrap();
     }
     cluster.shards[0].send_signal(Signal::KILL).unwrap();
     let restart_shard = async {
@@ -62,7 +53,8 @@ async fn shard_that_cannot_inspect_its_files_does_not_report_them_as_missing() {
     let node = Node::builder().start().await.unwrap();
     let shard: ShardRef = node.connect(&load_uris(&list_uri_files(&cluster.shards)).unwrap()[0]).await.unwrap();
     replace_with_file(&directory.path().join("shard-0"));
-    assert!(matches!(shard.find(vec![digest]).await.unwrap(), Err(BuildError::Io(_))));
+    let version = client.shard_map().version();
+    assert!(matches!(shard.look_up_blobs(version, vec![digest]).await.unwrap(), Err(BuildError::Io(_))));
 }
 
 #[tokio::test]
@@ -75,12 +67,13 @@ async fn shard_whose_directory_is_replaced_neither_denies_nor_confirms_files() {
     // Unmounting a disk also leaves an empty directory.
     let (path, moved_path) = (directory.path().join("shard-0"), directory.path().join("moved"));
     fs::rename(&path, &moved_path).and_then(|()| fs::create_dir(&path)).unwrap();
-    let subscription = shard.subscribe(Vec::new()).await.unwrap();
+    let version = client.shard_map().version();
     let results = [
         shard.find(vec![digest]).await.unwrap().map(drop),
         shard.get(digest, 0).await.unwrap().map(drop),
         shard.read_record(digest).await.unwrap().map(drop),
-        subscription.read_fingerprints().await.unwrap().map(drop),
+        shard.look_up_blobs(version, vec![digest]).await.unwrap().map(drop),
+        shard.look_up_record(version, digest).await.unwrap().map(drop),
         shard.check_space(1).await.unwrap(),
         shard.put(hash_text("new"), Bytes::from("new").into()).await.unwrap().map(drop),
         shard.write_record(digest, Record { version: u64::MAX, content: "new".into() }).await.unwrap(),
@@ -96,7 +89,7 @@ async fn shard_whose_directory_is_replaced_neither_denies_nor_confirms_files() {
 async fn shard_whose_directory_is_replaced_fails_its_health_check() {
     let (directory, node) = (tempfile::tempdir().unwrap(), Node::builder().start().await.unwrap());
     let (path, other_path) = (directory.path().join("shard"), directory.path().join("other"));
-    let shard = DiskShard::open(&path).unwrap();
+    let shard = DiskShard::open(&node, &path, Default::default()).unwrap();
     fs::create_dir(&other_path).and_then(|()| fs::rename(other_path, path)).unwrap();
     shard.spawn_disk_monitor(node.clone());
     wait_until(|| node.check_health() != Health::Serving).await;
@@ -106,8 +99,10 @@ async fn shard_whose_directory_is_replaced_fails_its_health_check() {
 async fn shard_fails_its_health_check_while_a_read_stalls() {
     let (directory, node, key) =
         (tempfile::tempdir().unwrap(), Node::builder().start().await.unwrap(), hash_text("key"));
-    let (shard, path) =
-        (DiskShard::open(&directory.path().join("shard-0")).unwrap(), locate_shard_record(directory.path(), 0, key));
+    let (shard, path) = (
+        DiskShard::open(&node, &directory.path().join("shard-0"), Default::default()).unwrap(),
+        locate_shard_record(directory.path(), 0, key),
+    );
     // Reading a FIFO blocks until its writer closes it.
     let writer = create_fifo(&path);
     shard.spawn_disk_monitor(node.clone());
@@ -139,26 +134,11 @@ async fn unreadable_blob_is_missing_until_it_is_uploaded_again() {
 
 #[tokio::test]
 async fn job_uses_another_copy_of_a_corrupt_input() {
-    let Fixture { client, cluster, directory } = &Fixture::start_shards(2).await;
-    let input = upload_input(&connect_to_shards(cluster, 0..1).await, "input", "content").await;
-    upload_input(&connect_to_shards(cluster, 1..2).await, "input", "content").await;
-    let digest = hash_text("content");
-    fs::write(directory.path().join(format!("shard-0/sha256-{}", hex::encode(digest.hash))), "CONTENT").unwrap();
+    let fixture @ Fixture { client, directory, .. } = &Fixture::start_shards(2).await;
+    let (input, digest) = (upload_input(client, "input", "content").await, hash_text("content"));
+    fs::write(locate_shard_blob(directory.path(), fixture.list_candidates(digest)[0], digest), "CONTENT").unwrap();
     let execution = client.execute_job(&create_job("cat input", vec![input], &[])).await.unwrap();
     assert_eq!(execution.result.stdout.digest, digest);
-}
-
-#[tokio::test]
-async fn blob_of_a_shard_that_has_left_is_missing() {
-    let (Fixture { cluster, .. }, node) = (&Fixture::start_shards(2).await, Node::builder().start().await.unwrap());
-    let uris = load_uris(&list_uri_files(&cluster.shards)).unwrap();
-    let shards = ReplicaSet::new(&node, [uris[0].clone()]);
-    let schedulers = watch_members(&node, list_uri_files(&cluster.schedulers)).unwrap();
-    let client = Client::from_members(shards.clone(), schedulers).await;
-    upload_input(&client, "input", "content").await;
-    shards.follow_uris(futures_util::stream::iter([vec![uris[1].clone()]]));
-    wait_until(|| shards.list_ids() == [uris[1].node_id()]).await;
-    assert!(matches!(client.locate_blobs(&[hash_text("content")]).await, Err(BuildError::Missing(_))));
 }
 
 #[tokio::test]
@@ -300,32 +280,6 @@ async fn cluster_and_shard_run_with_their_output_on_a_full_disk() {
     assert!(processes.iter_mut().all(|process| process.try_wait().unwrap().is_none()));
 }
 
-#[tokio::test]
-async fn client_neither_denies_nor_confirms_files_while_its_list_is_out_of_date() {
-    let fixture @ Fixture { cluster, directory, .. } = &Fixture::start_shards(2).await;
-    let ((client, uri_directory), uri_files) = (watch_first_shard(fixture).await, list_uri_files(&cluster.shards));
-    // Reading a FIFO blocks until its writer closes it, which pauses the updates of the list.
-    let (fifo_path, blocking_path) = (directory.path().join("fifo"), uri_directory.join("blocking.uri"));
-    let writer = create_fifo(&fifo_path);
-    fs::rename(fifo_path, &blocking_path).unwrap();
-    fs::copy(&uri_files[1], uri_directory.join("second.uri")).unwrap();
-    let (other_client, digests) = (connect_to_shards(cluster, 1..2).await, [hash_text("content")]);
-    upload_input(&other_client, "input", "content").await;
-    other_client.write_record(digests[0], "record".into()).await.unwrap();
-
-    let upload = async {
-        upload_input(&client, "input", "other content").await;
-        blocking_path.exists()
-    };
-    let (blobs, record, was_blocked, ()) =
-        tokio::join!(client.find_blobs(&digests), client.read_record(digests[0]), upload, async {
-            tokio::time::sleep(Duration::from_secs(2)).await;
-            fs::remove_file(&blocking_path).unwrap();
-            drop(writer);
-        });
-    assert_eq!((blobs.unwrap().len(), record.unwrap(), was_blocked), (1, Some("record".into()), false));
-}
-
 /// Returns the writer of a new FIFO.
 fn create_fifo(path: &Path) -> fs::File {
     rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
@@ -333,108 +287,25 @@ fn create_fifo(path: &Path) -> fs::File {
 }
 
 #[tokio::test]
-async fn client_reports_no_miss_while_it_cannot_read_its_list() {
-    let fixture @ Fixture { cluster, directory, .. } = &Fixture::start_shards(2).await;
-    let ((client, uri_directory), uri_files) = (watch_first_shard(fixture).await, list_uri_files(&cluster.shards));
-    let moved_directory = directory.path().join("moved");
-    fs::rename(&uri_directory, &moved_directory).unwrap();
-    fs::copy(&uri_files[1], moved_directory.join("second.uri")).unwrap();
-    // No client can load these, so they must not delay a miss.
-    fs::write(moved_directory.join("invalid.uri"), "not a URI").unwrap();
-    fs::create_dir(moved_directory.join("directory.uri")).unwrap();
-    upload_input(&connect_to_shards(cluster, 1..2).await, "input", "content").await;
-
-    let digests = [hash_text("content"), hash_text("absent")];
-    let (blobs, ()) = tokio::join!(client.find_blobs(&digests), async {
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        fs::rename(moved_directory, uri_directory).unwrap();
-    });
-    assert_eq!(Vec::from_iter(blobs.unwrap().into_keys()), digests[..1]);
-}
-
-/// Returns a client whose list is the directory `uris`, with only the first shard.
-async fn watch_first_shard(Fixture { cluster, directory, .. }: &Fixture) -> (Client, PathBuf) {
-    let (node, uri_directory) = (Node::builder().start().await.unwrap(), directory.path().join("uris"));
+async fn client_serves_every_shard_although_its_list_is_incomplete_and_cannot_be_read() {
+    let (Fixture { client: writer, cluster, directory }, node) =
+        (&Fixture::start_shards(5).await, Node::builder().start().await.unwrap());
+    let uri_directory = directory.path().join("uris");
     fs::create_dir(&uri_directory).unwrap();
     fs::copy(&list_uri_files(&cluster.shards)[0], uri_directory.join("first.uri")).unwrap();
-    let client = Client::watch_lists(&node, vec![uri_directory.clone()], list_uri_files(&cluster.schedulers));
-    (client.await.unwrap(), uri_directory)
-}
-
-#[tokio::test]
-async fn client_reports_no_miss_while_it_cannot_read_a_new_uri_file() {
-    // A link to itself cannot be read, also by root.
-    search_during_failed_join(|path| std::os::unix::fs::symlink(path, path)).await;
-}
-
-#[tokio::test]
-async fn client_reports_no_miss_while_a_new_uri_file_is_empty() {
-    search_during_failed_join(|path| fs::write(path, "")).await;
-}
-
-#[tokio::test]
-async fn client_reports_no_miss_while_a_new_uri_file_has_only_zeros() {
-    search_during_failed_join(|path| fs::write(path, [0; 100])).await;
-}
-
-#[tokio::test]
-async fn client_reports_no_miss_while_the_target_of_a_linked_uri_file_is_absent() {
-    search_during_failed_join(|path| std::os::unix::fs::symlink("unmounted/node.uri", path)).await;
-}
-
-#[tokio::test]
-async fn client_reports_no_miss_while_one_of_its_list_directories_is_absent() {
-    let (Fixture { cluster, directory, .. }, node) =
-        (&Fixture::start_shards(3).await, Node::builder().start().await.unwrap());
-    let ([uri_directory, moved_directory], uri_files) =
-        (["uris", "moved"].map(|name| directory.path().join(name)), list_uri_files(&cluster.shards));
-    fs::create_dir(&uri_directory).and_then(|()| fs::copy(&uri_files[1], uri_directory.join("second.uri"))).unwrap();
-    let paths = vec![uri_files[0].clone(), uri_directory.clone()];
-    let client = Client::watch_lists(&node, paths, list_uri_files(&cluster.schedulers)).await.unwrap();
-    fs::rename(&uri_directory, &moved_directory)
-        .and_then(|()| fs::copy(&uri_files[2], moved_directory.join("third.uri")))
-        .unwrap();
-    upload_input(&connect_to_shards(cluster, 2..3).await, "input", "content").await;
-    let digests = [hash_text("content")];
-    let restore_directory =
-        tokio::time::sleep(Duration::from_secs(2)).map(|()| fs::rename(moved_directory, uri_directory).unwrap());
-    assert_eq!(tokio::join!(client.find_blobs(&digests), restore_directory).0.unwrap().len(), 1);
-}
-
-/// Searches for a blob on a shard whose URI file is at first what `create_file` leaves.
-async fn search_during_failed_join(create_file: fn(&Path) -> std::io::Result<()>) {
-    let fixture = &Fixture::start_shards(2).await;
-    let (client, uri_directory) = watch_first_shard(fixture).await;
-    let path = uri_directory.join("second.uri");
-    create_file(&path).unwrap();
-    upload_input(&connect_to_shards(&fixture.cluster, 1..2).await, "input", "content").await;
-    let digests = [hash_text("content")];
-    let (blobs, ()) = tokio::join!(client.find_blobs(&digests), async {
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        fs::rename(&list_uri_files(&fixture.cluster.shards)[1], path).unwrap();
-    });
-    assert_eq!(blobs.unwrap().len(), 1);
-}
-
-#[tokio::test]
-async fn client_confirms_writes_after_one_of_its_list_directories_is_removed() {
-    let (Fixture { cluster, directory, .. }, node) = (&Fixture::start().await, Node::builder().start().await.unwrap());
-    let (uri_directory, mut paths) = (directory.path().join("uris"), list_uri_files(&cluster.shards));
-    fs::create_dir(&uri_directory).and_then(|()| fs::copy(&paths[0], uri_directory.join("first.uri"))).unwrap();
-    paths.push(uri_directory.clone());
-    let client = Client::watch_lists(&node, paths, list_uri_files(&cluster.schedulers)).await.unwrap();
-    fs::remove_dir_all(uri_directory).unwrap();
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    upload_input(&client, "input", "content").await;
-}
-
-#[tokio::test]
-async fn client_confirms_writes_while_its_list_has_the_lock_file_of_an_editor() {
-    let fixture = &Fixture::start().await;
-    let (client, uri_directory) = watch_first_shard(fixture).await;
-    std::os::unix::fs::symlink("user@host.1234", uri_directory.join(".#first.uri")).unwrap();
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    upload_input(&client, "input", "content").await;
+    let client =
+        Client::watch_lists(&node, vec![uri_directory.clone()], list_uri_files(&cluster.schedulers)).await.unwrap();
+    fs::write(uri_directory.join("empty.uri"), "").unwrap();
+    std::os::unix::fs::symlink("unmounted/node.uri", uri_directory.join("link.uri")).unwrap();
+    // Reading a FIFO blocks until its writer closes it, which pauses the updates of the list.
+    let _fifo_writer = create_fifo(&uri_directory.join("slow.uri"));
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    for text in (0..20).map(|index| index.to_string()) {
+        assert!(client.find_blobs(&[hash_text(&text)]).await.unwrap().is_empty());
+        writer.upload_bytes(hash_text(&text), text.clone().into()).await.unwrap();
+        assert_eq!(client.download_bytes(hash_text(&text)).await.unwrap(), text);
+        client.write_record(hash_text(&text), "record".into()).await.unwrap();
+    }
 }
 
 #[tokio::test]
@@ -455,33 +326,6 @@ async fn node_leaves_when_the_copy_of_its_file_from_a_removed_directory_is_delet
     let first_id = members.list_ids()[0];
     fs::copy(shard_file, extra_file).and_then(|_| fs::remove_file(&paths[0])).unwrap();
     wait_until(|| members.get_handle(first_id).is_none()).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "a slow list stops every write")]
-async fn client_confirms_a_write_although_each_reading_of_its_list_takes_over_two_seconds() {
-    const PERIOD: Duration = Duration::from_secs(10);
-    let fixture = &Fixture::start().await;
-    let (client, uri_directory) = watch_first_shard(fixture).await;
-    let (fifo_path, slow_path) = (fixture.directory.path().join("fifo"), uri_directory.join("slow.uri"));
-    // Each reading ends when the FIFO that it has opened is replaced.
-    let mut writers = Vec::new();
-    let replace_fifos = async {
-        loop {
-            let writer = create_fifo(&fifo_path);
-            fs::rename(&fifo_path, &slow_path).unwrap();
-            writers = vec![writer];
-            tokio::time::sleep(PERIOD).await;
-        }
-    };
-    let upload = async {
-        tokio::time::sleep(PERIOD).await;
-        client.upload_bytes(hash_text("content"), "content".into()).await
-    };
-    let result = tokio::select! { result = upload => result, never = replace_fifos => never };
-    fs::remove_file(slow_path).unwrap();
-    drop(writers);
-    assert!(result.is_ok(), "a slow list stops every write");
 }
 
 #[tokio::test]

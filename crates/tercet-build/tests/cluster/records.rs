@@ -6,9 +6,9 @@ use std::{
     sync::atomic::{AtomicBool, Ordering},
 };
 
-use rustix::process::Resource;
+use rustix::process::{Pid, Resource, Signal, kill_process};
 use tercet::{CallInfo, Interceptor, Node};
-use tercet_build::{Client, Digest, cluster::list_uri_files, role::load_uris};
+use tercet_build::{Client, Digest};
 
 use crate::fixture::*;
 
@@ -18,22 +18,6 @@ fn list_keys() -> impl Iterator<Item = Digest> {
 
 fn locate_record(fixture: &Fixture, shard_index: usize, key: Digest) -> PathBuf {
     locate_shard_record(fixture.directory.path(), shard_index, key)
-}
-
-#[tokio::test]
-async fn replaced_record_does_not_return_when_shards_join_leave_or_return() {
-    let Fixture { client, cluster, .. } = &Fixture::start_shards(6).await;
-    for (content, shards) in [("first", 0..1), ("second", 1..3), ("third", 2..5)] {
-        let writer = connect_to_shards(cluster, shards).await;
-        for key in list_keys() {
-            writer.write_record(key, content.into()).await.unwrap();
-            assert_eq!(client.read_record(key).await.unwrap().unwrap(), content);
-        }
-    }
-    let reader = connect_to_shards(cluster, 0..3).await;
-    for key in list_keys() {
-        assert_eq!(reader.read_record(key).await.unwrap().unwrap(), "third");
-    }
 }
 
 #[tokio::test]
@@ -151,33 +135,20 @@ async fn replacement_that_fails_leaves_the_confirmed_record() {
     assert_eq!(client.read_record(key).await.unwrap().unwrap(), "confirmed");
 }
 
-/// Refuses every other `write_record`, and a `discard_record` that follows one, like two shards that restart in turn.
-#[derive(Default)]
-struct CallRefuser {
-    has_refused_write: AtomicBool,
-    is_after_write: AtomicBool,
-}
+/// Pauses the shard with this process ID between a lookup and its write.
+struct ShardPauser(Pid, AtomicBool);
 
-impl Interceptor for CallRefuser {
+impl Interceptor for ShardPauser {
     fn before_call(&self, info: &mut CallInfo) -> Result<(), String> {
-        let is_refused = match info.method() {
-            "write_record" => {
-                self.is_after_write.store(true, Ordering::Relaxed);
-                !self.has_refused_write.fetch_not(Ordering::Relaxed)
-            }
-            "discard_record" => self.is_after_write.swap(false, Ordering::Relaxed),
-            _ => false,
-        };
-        if is_refused { Err("the shard is down".into()) } else { Ok(()) }
+        if info.method() == "write_record" && !self.1.swap(true, Ordering::Relaxed) {
+            kill_process(self.0, Signal::STOP).unwrap();
+        }
+        Ok(())
     }
 }
 
 async fn connect_with_interceptor(Fixture { cluster, .. }: &Fixture, interceptor: impl Interceptor) -> Client {
-    let [shards, schedulers] =
-        [&cluster.shards, &cluster.schedulers].map(|role| load_uris(&list_uri_files(role)).unwrap());
-    Client::connect(&Node::builder().interceptor(interceptor).start().await.unwrap(), &shards, &schedulers)
-        .await
-        .unwrap()
+    connect_node(&Node::builder().interceptor(interceptor).start().await.unwrap(), cluster).await
 }
 
 /// Writes a record to two shards, awaits `replace_record`, and copies the first files back into the existing ones.
@@ -197,11 +168,16 @@ async fn restore_in_place(fixture: &Fixture, key: Digest, replace_record: impl F
 #[tokio::test]
 async fn restore_in_place_is_a_miss_although_a_shard_was_down_during_the_replacement() {
     let (fixture, key) = (&Fixture::start_shards(2).await, hash_text("key"));
-    let writer = connect_with_interceptor(fixture, CallRefuser::default()).await;
-    // The first attempt at a record confirms nothing until the shards have joined.
+    let pid = fs::read_to_string(fixture.directory.path().join("shard-0/node.pid")).unwrap();
+    let pid = Pid::from_raw(pid.trim().parse().unwrap()).unwrap();
+    let writer = connect_with_interceptor(fixture, ShardPauser(pid, AtomicBool::new(false))).await;
     let replace_record = async {
-        upload_input(&writer, "input", "content").await;
-        writer.write_record(key, "new".into()).await.unwrap();
+        let resume_shard = async {
+            let path = locate_record(fixture, 1, key);
+            wait_until(|| fs::read(&path).unwrap().ends_with(b"new")).await;
+            kill_process(pid, Signal::CONT).unwrap();
+        };
+        tokio::join!(writer.write_record(key, "new".into()), resume_shard).0.unwrap();
     };
     restore_in_place(fixture, key, replace_record).await;
 }
@@ -235,6 +211,9 @@ impl Interceptor for DirectoryMover {
 async fn replacement_fails_while_the_directory_of_a_shard_with_a_copy_is_away() {
     let (fixture, key) = (&Fixture::start_shards(2).await, hash_text("key"));
     fixture.client.write_record(key, "old".into()).await.unwrap();
+    // It would remove the shard whose URI file disappears.
+    fixture.cluster.schedulers[0].send_signal(Signal::KILL).unwrap();
     let writer = connect_with_interceptor(fixture, DirectoryMover(fixture.directory.path().join("shard-0"))).await;
-    assert!(writer.write_record(key, "new".into()).await.is_err_and(|error| error.is_transient()));
+    let result = writer.write_record(key, "new".into()).await;
+    assert!(result.as_ref().is_err_and(|error| error.is_transient()), "{result:?}");
 }

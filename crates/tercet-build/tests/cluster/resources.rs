@@ -16,7 +16,7 @@ use rustix::{
 use serde::{Deserialize, Serialize};
 use tercet::{ByteStream, Context, Node, ReplicaSet, Uri};
 use tercet_build::{
-    Blob, BuildError, Digest, Job, JobId, JobResult,
+    Blob, BuildError, Digest, Job, JobId, JobResult, ShardMap,
     cluster::{Cluster, list_uri_files},
     role::{load_uris, watch_members},
     scheduler::{Execution, LeastLoadScheduler, SchedulerRef},
@@ -24,7 +24,7 @@ use tercet_build::{
 };
 use tokio::process::Command;
 
-use crate::fixture::*;
+use crate::{fixture::*, shards::load_shard_uris};
 
 #[tokio::test]
 async fn command_that_reports_a_lack_of_resources_runs_on_another_worker() {
@@ -61,7 +61,7 @@ async fn execute_after_interruption(cluster: &Cluster, job: &Job, used_bytes: u6
     let (members, other_uris) = (ReplicaSet::new(&node, []), load_uris(&list_uri_files(&cluster.workers)).unwrap());
     let worker = WorkerRef::new(&worker_node, FilledWorker { members: members.clone(), other_uris, used_bytes });
     members.follow_uris(futures_util::stream::iter([vec![worker_node.publish("worker", &worker).unwrap()]]));
-    let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
+    let shards = connect_shard_set(&node, load_shard_uris(cluster)).await;
     let scheduler = SchedulerRef::new(&node, LeastLoadScheduler::new(shards, members));
     scheduler.execute(0, job.clone()).timeout(job.timeout).await.unwrap()
 }
@@ -168,6 +168,9 @@ trait OutputShard {
     async fn put(&self, digest: Digest, data: ByteStream) -> Result<Blob, BuildError>;
     async fn check_space(&self, size: u64) -> Result<(), BuildError>;
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputShardRef;
+    async fn put_copy(&self, digest: Digest) -> Result<(), BuildError>;
+    async fn check_map(&self) -> Result<usize, BuildError>;
+    async fn exchange_map(&self, map: ShardMap) -> Result<ShardMap, BuildError>;
 }
 
 /// Counts the uploads that it refuses.
@@ -187,24 +190,36 @@ impl OutputShard for FullShard {
     async fn open_output(&self, context: Context, _: JobId) -> OutputShardRef {
         OutputShardRef::new(context.node(), self.clone())
     }
+
+    async fn put_copy(&self, digest: Digest) -> Result<(), BuildError> {
+        self.check_space(digest.size).await
+    }
+
+    async fn check_map(&self) -> Result<usize, BuildError> {
+        Ok(0)
+    }
+
+    async fn exchange_map(&self, map: ShardMap) -> Result<ShardMap, BuildError> {
+        Ok(map)
+    }
 }
 
 #[tokio::test]
 async fn refused_output_goes_directly_to_a_shard_with_space() {
-    let (Fixture { cluster, .. }, full_shard) = (&Fixture::start().await, FullShard::default());
+    let (Fixture { cluster, .. }, full_shard) = (&Fixture::start_shards(2).await, FullShard::default());
     let nodes = try_join_all([0; 13].map(|_| Node::bind("127.0.0.1:0"))).await.unwrap();
     let mut uris = load_uris(&list_uri_files(&cluster.shards)).unwrap();
     for node in &nodes[1..] {
         uris.push(node.publish("shard", &OutputShardRef::new(node, full_shard.clone())).unwrap());
     }
-    let shards = ReplicaSet::new(&nodes[0], uris.clone());
-    shards.get_handle(uris[0].node_id()).unwrap().ready().await.unwrap();
+    let shards = connect_shard_set(&nodes[0], uris.clone()).await;
+    assert_eq!(shards.map().active_ids().len(), uris.len());
     let workers = watch_members(&nodes[0], list_uri_files(&cluster.workers)).unwrap();
     let scheduler = SchedulerRef::new(&nodes[0], LeastLoadScheduler::new(shards, workers));
     for job_id in 0..8 {
         let job = create_job(&format!("echo {job_id}"), Vec::new(), &[]);
         let execution = scheduler.execute(job_id, job.clone()).timeout(job.timeout).await.unwrap().unwrap();
-        assert_eq!(execution.result.stdout.shard, Some(uris[0].node_id()));
+        assert!(uris[..2].iter().any(|uri| execution.result.stdout.shard == Some(uri.node_id())));
     }
     // Each job tries its home twice, and one other shard. A node that is briefly suspect can add some.
     let refusal_count = full_shard.0.load(Ordering::Relaxed);

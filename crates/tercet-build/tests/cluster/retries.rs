@@ -22,7 +22,7 @@ use tercet_build::{
 };
 use tokio::time::sleep;
 
-use crate::fixture::*;
+use crate::{fixture::*, shards::load_shard_uris};
 
 /// Kills the processes of `roles`, and restarts them after 5 s.
 async fn inject_outage(roles: &mut [&mut Vec<Process>]) {
@@ -119,11 +119,11 @@ fn create_distinct_jobs() -> Vec<Job> {
 async fn job_does_not_return_to_the_scheduler_that_has_failed_it() {
     let (Fixture { cluster, .. }, isolated) = (&Fixture::start().await, IsolatedNode::default());
     let (host, node) = tokio::try_join!(Node::bind("127.0.0.1:0"), Node::bind("127.0.0.1:0")).unwrap();
-    let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
+    let shards = connect_shard_set(&node, load_shard_uris(cluster)).await;
     let workers = watch_members(&node, list_uri_files(&cluster.workers)).unwrap();
     let scheduler = SchedulerRef::new(&node, LeastLoadScheduler::new(shards.clone(), workers));
     let schedulers = connect_members(&node, scheduler, &host, SchedulerRef::new(&host, isolated.clone()));
-    let client = Client::from_members(shards, schedulers.await).await;
+    let client = Client::from_members(shards, schedulers.await);
     let executions = join_all(create_distinct_jobs().iter().map(|job| client.execute_job(job))).await;
     assert!(executions.iter().all(Result::is_ok));
     isolated.assert_distinct_jobs();
@@ -135,7 +135,7 @@ async fn job_does_not_return_to_the_worker_that_has_failed_it() {
     let (host, node) = tokio::try_join!(Node::bind("127.0.0.1:0"), Node::bind("127.0.0.1:0")).unwrap();
     let worker = WorkerRef::new(&node, OccupiedWorker { has_long_job: Arc::default(), refusal_count: 0.into() });
     let workers = connect_members(&node, worker, &host, WorkerRef::new(&host, isolated.clone())).await;
-    let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
+    let shards = connect_shard_set(&node, load_shard_uris(cluster)).await;
     let scheduler = SchedulerRef::new(&node, LeastLoadScheduler::new(shards, workers));
     for (job_id, job) in (0..).zip(create_distinct_jobs()) {
         let result = scheduler.execute(job_id, job.clone()).timeout(job.timeout).await.unwrap();
@@ -178,7 +178,7 @@ async fn job_that_every_worker_has_refused_returns_to_the_busier_one() {
     let occupied =
         WorkerRef::new(&node, OccupiedWorker { has_long_job: has_long_job.clone(), refusal_count: 3.into() });
     let workers = connect_members(&node, occupied, &host, WorkerRef::new(&host, SmallWorker)).await;
-    let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
+    let shards = connect_shard_set(&node, load_shard_uris(cluster)).await;
     let scheduler = SchedulerRef::new(&node, LeastLoadScheduler::new(shards, workers));
     let [long_job, job] = ["long", "short"].map(|script| create_job(script, Vec::new(), &[]));
     let _long_call = scheduler.execute(0, long_job).timeout(job.timeout);
@@ -211,7 +211,7 @@ async fn try_failing_workers(errors_by_worker: Vec<Vec<BuildError>>) -> bool {
     }
     let workers = ReplicaSet::<WorkerRef>::new(&node, uris);
     wait_until(|| workers.list_ids().into_iter().all(|id| workers.get_handle(id).unwrap().current().is_some())).await;
-    let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
+    let shards = connect_shard_set(&node, load_shard_uris(cluster)).await;
     let (scheduler, job) =
         (SchedulerRef::new(&node, LeastLoadScheduler::new(shards, workers)), create_job("", Vec::new(), &[]));
     matches!(scheduler.execute(0, job.clone()).timeout(job.timeout).await.unwrap(), Err(BuildError::OutputType(_)))

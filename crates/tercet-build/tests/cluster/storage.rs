@@ -87,12 +87,11 @@ async fn shard_joins_through_a_directory_of_uri_files() {
     upload_input(&second.client, "input", "content").await;
     let (directory, node) = (tempfile::tempdir().unwrap(), tercet::Node::builder().start().await.unwrap());
     fs::copy(&list_uri_files(&first.cluster.shards)[0], directory.path().join("first.uri")).unwrap();
-    let shards = watch_members(&node, vec![directory.path().into()]).unwrap();
-    let schedulers = watch_members(&node, list_uri_files(&first.cluster.schedulers)).unwrap();
-    let client = Client::from_members(shards.clone(), schedulers).await;
+    let client = Client::watch_lists(&node, vec![directory.path().into()], list_uri_files(&first.cluster.schedulers));
+    let client = client.await.unwrap();
 
     fs::copy(&list_uri_files(&second.cluster.shards)[0], directory.path().join("second.uri")).unwrap();
-    wait_until(|| shards.list_ids().into_iter().filter_map(|id| shards.get_handle(id)?.current()).count() == 2).await;
+    wait_until(|| client.shard_map().active_ids().len() == 2).await;
     assert_eq!(client.download_bytes(hash_text("content")).await.unwrap(), "content");
 }
 

@@ -67,8 +67,6 @@ async fn run_cluster(directory: &Path) -> Result<JobCounts> {
         result = run_builds(&builder, &mut cluster) => result?,
     }
     let counts = builder.counts();
-    // The shutdown would wait for the client's calls at the shards.
-    drop(builder);
     node.shutdown().await;
     cluster.stop().await?;
     Ok(counts)

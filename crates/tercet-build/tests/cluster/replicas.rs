@@ -1,0 +1,350 @@
+//! One shard's failure loses nothing and stops nothing, and two failures give no wrong answer.
+
+use std::{fs, path::Path, process::Stdio, time::Duration};
+
+use futures_util::future::join_all;
+use rustix::process::Signal;
+use tercet::{Bytes, Node, Uri};
+use tercet_build::{BuildError, Client, Digest, HashFunction, Record, ShardStatus};
+
+use crate::{fixture::*, shards::*};
+
+/// A lookup that wrongly decides does so well within this time.
+const UNDECIDED_PERIOD: Duration = Duration::from_secs(3);
+
+fn list_texts(prefix: &str) -> Vec<String> {
+    (0..20).map(|index| format!("{prefix} {index}")).collect()
+}
+
+/// Stores each text as a blob, and `record` under its digest.
+async fn store_texts(client: &Client, texts: &[String], record: &'static str) {
+    let store_text = async |text: &String| {
+        client.upload_bytes(hash_text(text), text.clone().into()).await.unwrap();
+        client.write_record(hash_text(text), record.into()).await.unwrap();
+    };
+    join_all(texts.iter().map(&store_text)).await;
+}
+
+async fn check_texts(client: &Client, texts: &[String], record: &str) {
+    for text in texts {
+        assert_eq!(client.download_bytes(hash_text(text)).await.unwrap(), *text);
+        assert_eq!(client.read_record(hash_text(text)).await.unwrap().unwrap(), record);
+    }
+}
+
+async fn check_lookups_are_undecided(client: &Client, digest: Digest) {
+    let digests = [digest];
+    tokio::select! {
+        blobs = client.find_blobs(&digests) => panic!("the search has decided: {blobs:?}"),
+        record = client.read_record(digest) => panic!("the lookup has decided: {record:?}"),
+        () = tokio::time::sleep(UNDECIDED_PERIOD) => {}
+    }
+}
+
+#[tokio::test]
+async fn lookups_writes_and_jobs_go_on_while_a_shard_is_down() {
+    let (fixture, [old_texts, new_texts]) = (Fixture::start_shards(3).await, ["old", "new"].map(list_texts));
+    store_texts(&fixture.client, &old_texts, "first").await;
+    let text = fixture.select_texts("input", |candidates| candidates[0] == 0).next().unwrap();
+    let input = upload_input(&fixture.client, "input", text.clone().leak()).await;
+    fixture.kill_shard(0).await;
+    for client in [&fixture.client, &connect_client(&fixture.cluster).await] {
+        check_texts(client, &old_texts, "first").await;
+        for digest in new_texts.iter().map(|text| hash_text(text)) {
+            assert!(client.find_blobs(&[digest]).await.unwrap().is_empty());
+            assert_eq!(client.read_record(digest).await.unwrap(), None);
+        }
+    }
+    let texts = [old_texts, new_texts].concat();
+    store_texts(&fixture.client, &texts, "second").await;
+    check_texts(&connect_client(&fixture.cluster).await, &texts, "second").await;
+    let execution = fixture.client.execute_job(&create_job("cat input input", vec![input], &[])).await.unwrap();
+    assert_eq!(fixture.client.download_bytes(execution.result.stdout.digest).await.unwrap(), text.repeat(2));
+}
+
+#[tokio::test]
+async fn shards_that_are_lost_in_turn_lose_no_file() {
+    let (fixture, texts) = (Fixture::start_shards_with_early_repair(5).await, list_texts("text"));
+    let uris = load_shard_uris(&fixture.cluster);
+    store_texts(&fixture.client, &texts, "record").await;
+    for index in 0..3 {
+        fixture.kill_shard(index).await;
+        wait_for_repair(&uris[index + 1..]).await;
+        let count_copies =
+            |text: &String| fixture.list_blob_holders(hash_text(text)).iter().filter(|&&holder| holder > index).count();
+        assert!(texts.iter().map(count_copies).all(|copy_count| copy_count >= 2));
+    }
+    let client = connect_client(&fixture.cluster).await;
+    check_texts(&client, &texts, "record").await;
+    assert_eq!(client.shard_map().find_status(uris[0].node_id()), Some(ShardStatus::Down));
+    store_texts(&client, &list_texts("new"), "record").await;
+}
+
+#[tokio::test]
+async fn shard_with_an_old_or_empty_disk_catches_up() {
+    let (mut fixture, [old_texts, new_texts]) = (Fixture::start_shards(3).await, ["old", "new"].map(list_texts));
+    store_texts(&fixture.client, &old_texts, "first").await;
+    let (snapshot, texts) = (fixture.create_snapshot(0), [old_texts, new_texts].concat());
+    store_texts(&fixture.client, &texts, "second").await;
+    for snapshot in [Some(snapshot.path()), None] {
+        fixture.kill_shard(0).await;
+        fixture.replace_data(0, snapshot);
+        fixture.cluster.shards[0].restart().await.unwrap();
+        wait_for_repair(&load_shard_uris(&fixture.cluster)).await;
+        assert!(texts.iter().all(|text| fixture.list_blob_holders(hash_text(text)).len() >= 2));
+        let read_record = |text: &String| fs::read(locate_shard_record(fixture.directory.path(), 0, hash_text(text)));
+        assert!(texts.iter().all(|text| read_record(text).unwrap().ends_with(b"second")));
+    }
+}
+
+/// The replacement and the blob are only on the first two shards, of which one loses them and the other is down.
+#[tokio::test]
+async fn shard_that_cannot_catch_up_decides_nothing() {
+    let mut fixture = Fixture::start_shards(3).await;
+    let (texts, digest) = (["text".to_owned()], hash_text("text"));
+    fixture.client.write_record(digest, "old".into()).await.unwrap();
+    fixture.kill_shard(2).await;
+    store_texts(&fixture.client, &texts, "new").await;
+    join_all([0, 1].map(|index| fixture.kill_shard(index))).await;
+    fixture.replace_data(0, None);
+    for index in [0, 2] {
+        fixture.cluster.shards[index].restart().await.unwrap();
+    }
+    let client = connect_client(&fixture.cluster).await;
+    check_lookups_are_undecided(&client, digest).await;
+    fixture.cluster.shards[1].restart().await.unwrap();
+    check_texts(&client, &texts, "new").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the search has decided")]
+async fn blob_is_not_missing_after_a_rollback_beside_an_outage() {
+    let mut fixture = Fixture::start_shards(3).await;
+    wait_for_map_files(&fixture).await;
+    let (snapshot, text) =
+        (fixture.create_snapshot(0), fixture.select_texts("text", |candidates| candidates[2] == 2).next().unwrap());
+    fixture.kill_shard(2).await;
+    let digests = [fixture.client.upload_bytes(hash_text(&text), text.into()).await.unwrap().digest];
+    join_all([0, 1].map(|index| fixture.kill_shard(index))).await;
+    fixture.replace_data(0, Some(snapshot.path()));
+    for index in [0, 2] {
+        fixture.cluster.shards[index].restart().await.unwrap();
+    }
+    let blobs = fixture.client.find_blobs(&digests).await;
+    assert!(blobs.is_err(), "the search has decided: {blobs:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "two outages stop a search")]
+async fn new_blob_is_missing_while_two_of_its_candidates_are_down() {
+    let fixture = Fixture::start_shards_with_early_repair(6).await;
+    let digests = [hash_text(&fixture.select_texts("new", |candidates| candidates[..2] == [0, 1]).next().unwrap())];
+    join_all([0, 1].map(|index| fixture.kill_shard(index))).await;
+    let blobs = tokio::time::timeout(2 * UNDECIDED_PERIOD, fixture.client.find_blobs(&digests)).await;
+    assert!(blobs.expect("two outages stop a search").unwrap().is_empty());
+}
+
+/// Waits until each shard has stored that all have caught up.
+async fn wait_for_map_files(fixture: &Fixture) {
+    let read_map = |index| fs::read_to_string(fixture.directory.path().join(format!("shard-{index}/node.map")));
+    let is_final = |text: String| text.contains(r#""is_replicated":true"#) && !text.contains(":false");
+    wait_until(|| (0..fixture.cluster.shards.len()).all(|index| read_map(index).is_ok_and(is_final))).await;
+}
+
+#[tokio::test]
+async fn new_shard_joins_while_another_is_down() {
+    let (fixture, texts) = (Fixture::start_shards(3).await, list_texts("text"));
+    let ((client, list), directory) =
+        (connect_with_list(&fixture.cluster).await, fixture.directory.path().join("shard-3"));
+    store_texts(&client, &texts, "record").await;
+    fixture.kill_shard(0).await;
+    let _shard = create_command("shard").arg(&directory).stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    wait_until(|| directory.join("node.uri").exists()).await;
+    list.send_modify(|uris| uris.push(Uri::load(directory.join("node.uri")).unwrap()));
+    wait_until(|| client.shard_map().count_replicated_shards() == 4).await;
+    check_texts(&client, &texts, "record").await;
+    store_texts(&client, &list_texts("new"), "record").await;
+}
+
+#[tokio::test]
+async fn cluster_that_restarts_without_one_shard_decides_lookups() {
+    let (mut fixture, texts) = (Fixture::start_shards(4).await, list_texts("text"));
+    store_texts(&fixture.client, &texts, "record").await;
+    wait_for_map_files(&fixture).await;
+    join_all((0..4).map(|index| fixture.kill_shard(index))).await;
+    for shard in &mut fixture.cluster.shards[1..] {
+        shard.restart().await.unwrap();
+    }
+    let client = connect_client(&fixture.cluster).await;
+    check_texts(&client, &texts, "record").await;
+    store_texts(&client, &list_texts("new"), "record").await;
+}
+
+#[tokio::test]
+async fn file_of_two_shards_that_are_down_is_missing_only_once_both_are_removed() {
+    let fixture = Fixture::start_shards(5).await;
+    let ((client, list), uris) = (connect_with_list(&fixture.cluster).await, load_shard_uris(&fixture.cluster));
+    let digest = {
+        let text = fixture.select_texts("text", |candidates| candidates[..2] == [0, 1]).next().unwrap();
+        client.upload_bytes(hash_text(&text), text.into()).await.unwrap().digest
+    };
+    join_all([0, 1].map(|index| fixture.kill_shard(index))).await;
+    list.send_replace(uris[1..].to_vec());
+    check_lookups_are_undecided(&client, digest).await;
+    list.send_replace(uris[2..].to_vec());
+    assert!(matches!(client.download_bytes(digest).await, Err(BuildError::Missing(_))));
+    store_texts(&client, &list_texts("new"), "record").await;
+}
+
+#[tokio::test]
+async fn running_shards_that_are_removed_hand_over_their_files() {
+    let (fixture, texts) = (Fixture::start_shards(5).await, list_texts("text"));
+    let ((client, list), uris) = (connect_with_list(&fixture.cluster).await, load_shard_uris(&fixture.cluster));
+    store_texts(&client, &texts, "old").await;
+    list.send_replace(uris[3..].to_vec());
+    wait_for_repair(&uris[3..]).await;
+    assert!(texts.iter().all(|text| fixture.list_blob_holders(hash_text(text)).ends_with(&[3, 4])));
+    // This client's list still has every shard.
+    store_texts(&fixture.client, &texts, "new").await;
+    list.send_replace(uris.clone());
+    wait_for_repair(&uris).await;
+    list.send_replace(uris[..3].to_vec());
+    wait_for_repair(&uris[..3]).await;
+    join_all([3, 4].map(|index| fixture.kill_shard(index))).await;
+    check_texts(&connect_client(&fixture.cluster).await, &texts, "new").await;
+}
+
+#[tokio::test]
+async fn shard_refuses_a_request_with_an_earlier_map() {
+    let fixture = Fixture::start_shards(4).await;
+    let ((client, list), uris) = (connect_with_list(&fixture.cluster).await, load_shard_uris(&fixture.cluster));
+    let (shards, version, digest) =
+        (connect_shards(&fixture.cluster).await, client.shard_map().version(), hash_text("a"));
+    list.send_replace(uris[..3].to_vec());
+    wait_for_repair(&uris[..3]).await;
+    let record = Record { version: 1, content: "record".into() };
+    for shard in &shards[..3] {
+        let results = [
+            shard.look_up_blobs(version, vec![digest]).await.unwrap().map(drop),
+            shard.look_up_record(version, digest).await.unwrap().map(drop),
+            shard.put_copy(version, digest, Bytes::from("a").into()).await.unwrap(),
+            shard.write_record_copy(version, digest, record.clone(), false).await.unwrap(),
+        ];
+        assert!(
+            results.iter().all(|result| matches!(result, Err(BuildError::StaleMap { expected: 5, actual: 4 }))),
+            "{results:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn corrupt_copy_is_replaced_from_the_other() {
+    let fixture = Fixture::start_shards(3).await;
+    let digest = upload_input(&fixture.client, "input", "content").await.blob().unwrap().digest;
+    let path = locate_shard_blob(fixture.directory.path(), fixture.list_candidates(digest)[0], digest);
+    fs::write(&path, "CONTENT").unwrap();
+    assert_eq!(fixture.client.download_bytes(digest).await.unwrap(), "content");
+    wait_until(|| fs::read(&path).is_ok_and(|content| content == b"content")).await;
+}
+
+#[tokio::test]
+async fn repair_does_not_replace_a_damaged_record_with_an_older_one() {
+    let (mut fixture, key) = (Fixture::start_shards(3).await, hash_text("key"));
+    fixture.client.write_record(key, "old".into()).await.unwrap();
+    fixture.kill_shard(0).await;
+    fixture.client.write_record(key, "new".into()).await.unwrap();
+    (1..3).for_each(|index| fs::write(locate_shard_record(fixture.directory.path(), index, key), "").unwrap());
+    fixture.cluster.shards[0].restart().await.unwrap();
+    wait_for_repair(&load_shard_uris(&fixture.cluster)).await;
+    assert_eq!(connect_client(&fixture.cluster).await.read_record(key).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn record_that_a_lookup_has_returned_outlasts_its_only_shard() {
+    let (fixture, key) = (Fixture::start_shards(3).await, hash_text("key"));
+    fixture.client.write_record(key, "old".into()).await.unwrap();
+    // A write that has failed can leave this state.
+    let (shards, record) =
+        (connect_shards(&fixture.cluster).await, Record { version: u64::MAX, content: "new".into() });
+    shards[0].write_record_copy(fixture.client.shard_map().version(), key, record, false).await.unwrap().unwrap();
+    assert_eq!(fixture.client.read_record(key).await.unwrap().unwrap(), "new");
+    fixture.kill_shard(0).await;
+    assert_eq!(connect_client(&fixture.cluster).await.read_record(key).await.unwrap().unwrap(), "new");
+}
+
+#[tokio::test]
+async fn client_that_is_cut_off_from_a_shard_finds_what_others_store_there() {
+    let (fixture, texts) = (Fixture::start_shards(4).await, list_texts("text"));
+    let shard_id = load_shard_uris(&fixture.cluster)[0].node_id();
+    let node = Node::builder().peer_filter(move |peer| peer != shard_id).start().await.unwrap();
+    let reader = connect_node(&node, &fixture.cluster).await;
+    for record in ["old", "new"] {
+        store_texts(&fixture.client, &texts, record).await;
+        check_texts(&reader, &texts, record).await;
+    }
+}
+
+#[tokio::test]
+async fn two_shards_take_writes_while_one_is_paused_and_copy_them_later() {
+    let fixture = Fixture::start_shards(2).await;
+    fixture.cluster.shards[0].send_signal(Signal::STOP).unwrap();
+    let digest = upload_input(&fixture.client, "input", "content").await.blob().unwrap().digest;
+    fixture.cluster.shards[0].send_signal(Signal::CONT).unwrap();
+    wait_until(|| fixture.list_blob_holders(digest) == [0, 1]).await;
+}
+
+/// Each fixture has the four shard directories in which that release stored a Bazel build, without the keys and URIs.
+#[tokio::test]
+async fn shard_directories_of_earlier_releases_open_and_gain_their_second_copies() {
+    join_all(["0.1.0-cluster", "0.3.0-cluster"].map(check_migration)).await;
+}
+
+async fn check_migration(name: &str) {
+    let (directory, mut blobs, mut records) = (tempfile::tempdir().unwrap(), Vec::new(), Vec::new());
+    for shard in Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name).read_dir().unwrap() {
+        let shard = shard.unwrap();
+        fs::create_dir(directory.path().join(shard.file_name())).unwrap();
+        for entry in shard.path().read_dir().unwrap().map(Result::unwrap) {
+            let path = directory.path().join(shard.file_name()).join(entry.file_name());
+            let content = fs::copy(entry.path(), &path).and_then(|_| fs::read(&path)).unwrap();
+            match Vec::from_iter(entry.file_name().to_str().unwrap().split(['-', '.']))[..] {
+                ["sha256", _] => blobs.push(content),
+                ["sha256", hash, size, "record"] => {
+                    let (hash, size) = (hex::FromHex::from_hex(hash).unwrap(), size.parse().unwrap());
+                    let key = Digest { function: HashFunction::Sha256, hash, size };
+                    records.push((key, bind_record_file(key, &path, content)));
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(blobs.len() >= 9 && records.len() >= 3);
+    let fixture = Fixture::start_shards_in(4, directory).await;
+    fixture.kill_shard(0).await;
+    for content in blobs {
+        let digest = Digest::hash_bytes(HashFunction::Sha256, &content);
+        assert!(fixture.list_blob_holders(digest).len() >= 2);
+        assert_eq!(fixture.client.download_bytes(digest).await.unwrap(), content);
+    }
+    for (key, content) in records {
+        assert!(
+            (0..4).filter(|&index| locate_shard_record(fixture.directory.path(), index, key).exists()).count() >= 2
+        );
+        assert_eq!(fixture.client.read_record(key).await.unwrap().unwrap(), content);
+    }
+}
+
+/// Returns the record in `content`. A file of 0.3.0 names its inode, so its copy at `path` is made to name the new one.
+fn bind_record_file(key: Digest, path: &Path, mut content: Vec<u8>) -> Vec<u8> {
+    use std::os::unix::fs::MetadataExt;
+    if content[0] != 0 {
+        return content;
+    }
+    let metadata = path.metadata().unwrap();
+    let creation_time = metadata.created().unwrap().duration_since(std::time::UNIX_EPOCH).unwrap();
+    content[56..72].copy_from_slice(&(creation_time.as_nanos() << 64 | u128::from(metadata.ino())).to_le_bytes());
+    let checksum = blake3::Hasher::new().update(&key.hash).update(&content[48..]).finalize();
+    content[16..48].copy_from_slice(checksum.as_bytes());
+    fs::write(path, &content).unwrap();
+    content.split_off(72)
+}
