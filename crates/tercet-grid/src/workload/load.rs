@@ -10,8 +10,7 @@ use toml::{Table, Value};
 use super::Workload;
 
 /// The keys of features that do not exist yet. `*` is any index of an array.
-const RESERVED_KEYS: [(&str, &str); 4] = [
-    ("fault.*.mode", "restart modes"),
+const RESERVED_KEYS: [(&str, &str); 3] = [
     ("class", "traffic classes"),
     ("pass.class_all_ready_p99", "traffic classes"),
     ("pass.class_artifact_slowdown_p99", "traffic classes"),

@@ -61,7 +61,7 @@ fn errors_name_the_key_and_value() {
         ("link=[{ target = 'hot', mbit_per_s = 1, queue_ms = 1 }]", "`target` is \"hot\""),
         ("link=[{ target = 'any', mbit_per_s = 1, queue_ms = 1, group_size = 0 }]", "`group_size` has the value 0"),
         ("class=[{ name = 'batch' }]", "`class` needs traffic classes, which this version does not implement"),
-        ("fault.0.mode=take_over", "`fault.*.mode` needs restart modes"),
+        ("fault.0.mode=take_over", "`mode` has no effect"),
         ("jobs.persistent_object_share=2", "`persistent_object_share` has the value 2"),
         ("pass.speed=1", "unknown metric \"speed\""),
         ("pass.call_p99={ us = 1 }", "`pass.call_p99`: expected a number, or a table"),
