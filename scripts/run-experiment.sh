@@ -78,6 +78,7 @@ run_slot() {
     mkdir -p "$directory/summary"
     tail --bytes 4000 "$directory.log" >"$directory/summary/launcher.log"
     head --bytes 4000 "$directory/nodes.log" >"$directory/summary/nodes.log" || true
+    cp "$directory/restarts.log" "$directory/summary" 2>/dev/null || true
     tar --create --xz --file "$archive_directory/$name.$host_index.tar.xz" --directory "$directory/summary" .
     [[ ${KEEP_HISTORY:-} ]] || rm -rf "$directory"/{history,baseline-history,measurements,state}
 }

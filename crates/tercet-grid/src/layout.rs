@@ -12,6 +12,8 @@ pub const MACHINE_SAMPLE_FILE: &str = "machine-samples.jsonl";
 pub const FAULT_FILE: &str = "faults.jsonl";
 /// The standard error of every node.
 pub const NODE_LOG_FILE: &str = "nodes.log";
+/// A line for each planned restart, with the parts of its pause.
+pub const RESTART_LOG_FILE: &str = "restarts.log";
 /// The rates of calls and artifacts, which the launcher computes for the nodes.
 pub const RATES_FILE: &str = "work-rates.bin";
 pub const JSON_REPORT_FILE: &str = "report.json";
@@ -34,13 +36,14 @@ pub const STATE_DIRECTORY: &str = "state";
 /// A Prometheus service discovery file for each node.
 pub const TARGET_DIRECTORY: &str = "targets";
 
-pub const FILES: [&str; 10] = [
+pub const FILES: [&str; 11] = [
     MANIFEST_FILE,
     MACHINE_FILE,
     SAMPLE_FILE,
     MACHINE_SAMPLE_FILE,
     FAULT_FILE,
     NODE_LOG_FILE,
+    RESTART_LOG_FILE,
     RATES_FILE,
     JSON_REPORT_FILE,
     MARKDOWN_REPORT_FILE,

@@ -23,7 +23,7 @@ mod slow_reading;
 mod transfer;
 mod worker;
 
-use std::time::Duration;
+use std::{fs::File, io::Write, time::Duration};
 
 use anyhow::Result;
 use futures_util::FutureExt;
@@ -33,7 +33,7 @@ use self::{instance::get_node, interface::ServiceRef, scheduler::Scheduler};
 use crate::{
     harness::{driver::Driver, system::System},
     launch::StopReason,
-    layout::HISTORY_DIRECTORY,
+    layout::{HISTORY_DIRECTORY, RESTART_LOG_FILE},
     measure::{Class, Gauges},
     plan::NodeIndex,
     workload::RestartMode,
@@ -98,6 +98,11 @@ impl System for Tercet {
             RestartMode::Restart => node.shutdown_for_restart(grace_period).await,
             RestartMode::TakeOver => node.shutdown_for_successor(grace_period).await,
         };
-        self.driver.log(format_args!("stopped with {session_count} sessions: {report:?}"));
+        let (process, time) = (&self.driver.process, self.driver.now().as_secs_f64());
+        let line = format!("{time:.3} {}: stopped with {session_count} sessions: {report:?}\n", process.name);
+        let file = File::options().create(true).append(true).open(process.directory.join(RESTART_LOG_FILE));
+        if let Err(error) = file.and_then(|mut file| file.write_all(line.as_bytes())) {
+            self.driver.log(format_args!("cannot write {RESTART_LOG_FILE}: {error}"));
+        }
     }
 }

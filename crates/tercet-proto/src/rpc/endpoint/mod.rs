@@ -370,16 +370,19 @@ impl Endpoint {
         gift.classes.as_ref().map(|classes| classes.resolve(self.get_classes())).transpose()?;
         let (uri, gift) = (self.0.tables.node.create_uri(name), self.0.tables.fence_publication(gift)?);
         let Tables { node, outbox, .. } = &mut self.0.tables;
-        if let Some(replaced) = node.publications.insert(uri.secret, ForeignGift::new(outbox.partition, gift)) {
-            outbox.release_foreign_gift(replaced);
+        let target = super::node::Target::Gift(ForeignGift::new(outbox.partition, gift));
+        if let Some(replaced) = node.publications.insert(uri.secret, target) {
+            replaced.release(outbox);
         }
         Ok(uri)
     }
 
     /// Refuses further lookups of `name`, and returns whether it was published. References stay valid.
     pub fn unpublish(&mut self, name: &str) -> bool {
-        let gift = self.0.tables.node.publications.remove(&self.0.tables.node.create_uri(name).secret);
-        gift.map(|gift| self.0.tables.outbox.release_foreign_gift(gift)).is_some()
+        let target = self.0.tables.node.publications.remove(&self.0.tables.node.create_uri(name).secret);
+        let was_published = matches!(target, Some(super::node::Target::Gift(_)));
+        target.into_iter().for_each(|target| target.release(&mut self.0.tables.outbox));
+        was_published
     }
 
     /// Counts the incoming calls that have not started.
@@ -538,7 +541,7 @@ impl Endpoint {
         self.0.run_tasks();
         self.0.tables.phase = Phase::Closed;
         let Tables { references, streams, node, outbox, .. } = &mut self.0.tables;
-        node.publications.take_gifts().into_iter().for_each(|gift| outbox.release_foreign_gift(gift));
+        node.publications.stop_all().into_iter().for_each(|target| target.release(outbox));
         streams.fail_unsent(&StreamError::Broken(ReferenceError::Session(SessionError::LocalShutdown)));
         references.keys().for_each(|id| outbox.schedule_reference(id));
         self.0.update_all_sessions(|session| session.stop_serving());

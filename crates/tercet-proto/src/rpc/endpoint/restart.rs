@@ -4,9 +4,13 @@ use std::time::Duration;
 
 use super::Endpoint;
 use crate::io::SessionKey;
+use crate::rpc::node::Target;
 use crate::rpc::partition::{Phase, RestartStage, Suspension};
 use crate::rpc::persistence::Origin;
 use crate::*;
+
+/// How long lookups wait for a successor to publish a name of its predecessor.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Planned restarts. A node with several partitions calls these on each, except where they say otherwise.
 impl Endpoint {
@@ -107,6 +111,7 @@ impl Endpoint {
                 issuers.extend(entry.flatten());
             }
         }
+        let publications = node.publications.list_secrets();
         let tickets = partitions[0].0.transport.handshakes.node.take_tickets(clock);
         for endpoint in partitions {
             (endpoint.0.tables.phase, endpoint.0.tables.restart.stage) =
@@ -119,11 +124,11 @@ impl Endpoint {
         }
         let origin = node.stored_state.get().map(|state| state.get_origin());
         let features = Features::all().bits().into();
-        HandoverRecord { clock, system_time, partition_count, origin, features, issuers, tickets }
+        HandoverRecord { clock, system_time, partition_count, origin, features, issuers, publications, tickets }
     }
 
     /// Lets all partitions accept the predecessor's certificates and tickets. Call it on one partition, after
-    /// [`Endpoint::set_stored_state`] and before the first packet. The clock must [continue](HandoverRecord::continue_clock).
+    /// [`Endpoint::set_stored_state`] and before the first packet or publication. The clock must [continue](HandoverRecord::continue_clock).
     pub fn inherit(&mut self, record: HandoverRecord) -> Result<(), HandoverError> {
         let tables = &mut self.0.tables;
         // Any process in between could have consumed a certificate or a ticket.
@@ -137,6 +142,11 @@ impl Endpoint {
         }
         tables.node.inheritance.insert_issuers(record.issuers);
         tables.purge_inheritance();
+        let deadline = tables.now + PUBLICATION_TIMEOUT.min(tables.config.handoff_timeout / 2);
+        for secret in record.publications {
+            _ = tables.node.publications.insert(secret, Target::Awaited { deadline, lookups: Vec::new() });
+        }
+        tables.expire_publications_at(deadline);
         self.0.transport.handshakes.insert_tickets(record.tickets);
         Ok(())
     }

@@ -46,6 +46,7 @@ pub(super) enum HolderTimer {
     /// The restoration with this number.
     Restoration(u64),
     Inheritance,
+    Publications,
 }
 
 impl Tables {
@@ -56,6 +57,10 @@ impl Tables {
             match timer {
                 HolderTimer::Reference(id) if self.references[id].is_restoring => self.handle_gift_timeout(id),
                 HolderTimer::Restoration(number) => self.handle_restoration_timeout(number),
+                HolderTimer::Publications => {
+                    let expired = self.node.publications.remove_expired(self.now);
+                    expired.into_iter().for_each(|target| target.release(&mut self.outbox));
+                }
                 HolderTimer::Inheritance => self.purge_inheritance(),
                 HolderTimer::Reference(id) => self.handle_handoff_timeout(id),
                 HolderTimer::Revoker(id) => self.handle_revocation_timeout(id),

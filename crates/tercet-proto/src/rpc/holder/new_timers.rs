@@ -63,7 +63,10 @@ fn find_timer<'a>(
             let reference = references.get_mut(id).filter(|reference| is_running(&reference.state))?;
             Some((&mut reference.timer, compute_first_check(config, reference.handoff.deadline)))
         }
-        HolderTimer::Revoker(_) | HolderTimer::Restoration(_) | HolderTimer::Inheritance => None,
+        HolderTimer::Revoker(_)
+        | HolderTimer::Restoration(_)
+        | HolderTimer::Inheritance
+        | HolderTimer::Publications => None,
     }
 }
 

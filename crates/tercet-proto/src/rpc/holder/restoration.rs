@@ -235,6 +235,10 @@ impl Tables {
         }
     }
 
+    pub fn expire_publications_at(&mut self, deadline: Time) {
+        self.holder_timers.arm(&mut Timer::default(), HolderTimer::Publications, deadline);
+    }
+
     /// Ends all restorations, since no timer runs after the node has closed.
     pub fn close_restorations(&mut self) {
         while let Some(&generation) = self.restorations.entries.keys().next() {

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 pub(super) use self::inheritance::InheritedGift;
 pub(super) use self::issuers::Issuer;
 pub(super) use self::objects::{Object, Objects};
-pub(super) use self::publications::{Publications, compute_lookup_proof, compute_publication_id};
+pub(super) use self::publications::{Publications, Target, compute_lookup_proof, compute_publication_id};
 pub(super) use self::rights::{GroupMembers, RevocationGroup, Rights};
 use super::frame::CredentialIdentifier;
 use super::partition::Restart;

@@ -5,26 +5,66 @@ use std::sync::Mutex;
 
 use super::lock;
 use crate::crypto::{self, Secret, Tag};
-use crate::{ForeignGift, NodeId, ReferenceError, SessionError};
+use crate::rpc::partition::{HolderMessage, Outbox};
+use crate::rpc::session::Fork;
+use crate::{ForeignGift, NodeId, ReferenceError, SessionError, Time};
 
-/// A node that has stopped keeps its secrets without their gifts, so that it tells a valid URI from an invalid one.
+/// A peer that releases its waiting lookups could otherwise add any number.
+const MAX_WAITING_LOOKUPS: usize = 65_536;
+
 #[derive(Default)]
-pub(in crate::rpc) struct Publications(Mutex<BTreeMap<Tag, (Secret, Option<ForeignGift>)>>);
+pub(in crate::rpc) struct Publications(Mutex<BTreeMap<Tag, (Secret, Target)>>);
+
+/// What a lookup finds. One that is removed must be [released](Target::release).
+#[must_use]
+pub(in crate::rpc) enum Target {
+    Gift(ForeignGift),
+    /// The predecessor had this name. First messages that waited for this node can arrive before it publishes the name again.
+    Awaited {
+        deadline: Time,
+        lookups: Vec<(Tag, Fork)>,
+    },
+    /// A node that has stopped keeps its secrets, so that it tells a valid URI from an invalid one.
+    Stopped,
+}
+
+impl Target {
+    /// Releases the gift, or repeats the lookups.
+    pub fn release(self, outbox: &mut Outbox) {
+        match self {
+            Self::Gift(gift) => outbox.release_foreign_gift(gift),
+            Self::Awaited { lookups, .. } => {
+                for (id, fork) in lookups {
+                    outbox.post_to_holder(outbox.partition, HolderMessage::Lookup(id, fork));
+                }
+            }
+            Self::Stopped => {}
+        }
+    }
+}
 
 impl Publications {
-    /// Returns the gift that `gift` replaces, which the caller must release.
-    pub fn insert(&self, secret: Secret, gift: ForeignGift) -> Option<ForeignGift> {
-        lock(&self.0).insert(compute_publication_id(&secret), (secret, Some(gift)))?.1
+    /// Returns what `target` replaces.
+    pub fn insert(&self, secret: Secret, target: Target) -> Option<Target> {
+        lock(&self.0).insert(compute_publication_id(&secret), (secret, target)).map(|(_, target)| target)
     }
 
-    /// Returns the gift, which the caller must release.
-    pub fn remove(&self, secret: &Secret) -> Option<ForeignGift> {
-        lock(&self.0).remove(&compute_publication_id(secret))?.1
+    pub fn remove(&self, secret: &Secret) -> Option<Target> {
+        lock(&self.0).remove(&compute_publication_id(secret)).map(|(_, target)| target)
     }
 
-    /// Returns the gifts, which the caller must release.
-    pub fn take_gifts(&self) -> Vec<ForeignGift> {
-        lock(&self.0).values_mut().filter_map(|(_, gift)| gift.take()).collect()
+    /// Removes the awaited names whose deadline has passed.
+    pub fn remove_expired(&self, now: Time) -> Vec<Target> {
+        let is_expired = |target: &Target| matches!(*target, Target::Awaited { deadline, .. } if deadline <= now);
+        lock(&self.0).extract_if(.., |_, (_, target)| is_expired(target)).map(|(_, (_, target))| target).collect()
+    }
+
+    pub fn stop_all(&self) -> Vec<Target> {
+        lock(&self.0).values_mut().map(|(_, target)| std::mem::replace(target, Target::Stopped)).collect()
+    }
+
+    pub fn list_secrets(&self) -> Vec<Secret> {
+        lock(&self.0).values().map(|&(secret, _)| secret).collect()
     }
 
     /// Returns what `holder` must present to look the publication up.
@@ -32,10 +72,16 @@ impl Publications {
         lock(&self.0).get(&id).map(|(secret, _)| compute_lookup_proof(secret, holder))
     }
 
-    /// Returns a copy that holds no handle. It is valid until the gift's partition handles its next message.
-    pub fn find_gift(&self, id: Tag) -> Result<ForeignGift, ReferenceError> {
-        let (_, gift) = lock(&self.0).get(&id).cloned().ok_or(ReferenceError::NotPublished)?;
-        gift.ok_or(ReferenceError::Session(SessionError::Shutdown))
+    /// Returns a copy that holds no handle. It is valid until the gift's partition handles its next message. `None` means that
+    /// `lookup` waits for the name.
+    pub fn find_gift(&self, id: Tag, lookup: Fork) -> Result<Option<ForeignGift>, ReferenceError> {
+        match &mut lock(&self.0).get_mut(&id).ok_or(ReferenceError::NotPublished)?.1 {
+            Target::Gift(gift) => return Ok(Some(gift.clone())),
+            Target::Awaited { lookups, .. } if lookups.len() < MAX_WAITING_LOOKUPS => lookups.push((id, lookup)),
+            Target::Awaited { .. } => return Err(ReferenceError::NotPublished),
+            Target::Stopped => return Err(ReferenceError::Session(SessionError::Shutdown)),
+        }
+        Ok(None)
     }
 }
 

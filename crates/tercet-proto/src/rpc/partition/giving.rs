@@ -105,13 +105,19 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
             partition.tables.release_gift(gift);
         }
         // Each lookup is a new gift, which the partition that holds the published reference makes.
-        HolderMessage::Lookup(publication, fork) => match partition.tables.node.publications.find_gift(publication) {
-            Ok(gift) if gift.partition != outbox.partition => outbox.post_to_holder(gift.partition, message),
-            Ok(ForeignGift { gift, .. }) => {
-                fork_local(partition, &FencedGift { made_at: partition.tables.now, ..gift }, fork, &Rights::default())
+        HolderMessage::Lookup(publication, fork) => {
+            match partition.tables.node.publications.find_gift(publication, fork) {
+                Ok(None) => {}
+                Ok(Some(gift)) if gift.partition != outbox.partition => outbox.post_to_holder(gift.partition, message),
+                Ok(Some(ForeignGift { gift, .. })) => fork_local(
+                    partition,
+                    &FencedGift { made_at: partition.tables.now, ..gift },
+                    fork,
+                    &Rights::default(),
+                ),
+                Err(error) => outbox.refuse_fork(fork.address, error),
             }
-            Err(error) => outbox.refuse_fork(fork.address, error),
-        },
+        }
         HolderMessage::DeferGift(deferred) => partition.tables.defer_gift(partition.tables.outbox.partition, deferred),
         HolderMessage::ReleaseGift(gift) => partition.tables.release_gift(gift),
         HolderMessage::CloseIdleSession { max_live_count } => {

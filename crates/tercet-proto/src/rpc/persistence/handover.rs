@@ -38,12 +38,15 @@ pub struct HandoverRecord {
     /// The bits of the node's features. Its certificates and tickets rely on them.
     pub(in crate::rpc) features: u64,
     pub(in crate::rpc) issuers: Vec<IssuerEntry>,
+    /// The secrets of the published names.
+    pub(in crate::rpc) publications: Vec<Secret>,
     pub(in crate::rpc) tickets: Vec<TicketEntry>,
 }
 
 wire_struct!(HandoverRecord {
     clock, system_time, partition_count, origin, features,
     issuers <= MAX_ENTRY_COUNT,
+    publications <= MAX_ENTRY_COUNT,
     tickets <= MAX_ENTRY_COUNT,
 });
 
@@ -69,7 +72,7 @@ impl HandoverRecord {
     /// Returns the versioned binary form.
     pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
         let mut bytes = Zeroizing::new([PREFIX, &[VERSION]].concat());
-        let Self { clock, system_time, partition_count, origin, features, issuers, tickets } = self;
+        let Self { clock, system_time, partition_count, origin, features, issuers, publications, tickets } = self;
         let output = &mut *bytes;
         clock.encode(output);
         system_time.encode(output);
@@ -77,7 +80,8 @@ impl HandoverRecord {
         origin.encode(output);
         features.encode(output);
         issuers.encode(output);
-        output.reserve((tickets.len() + 1) * TICKET_BYTES);
+        output.reserve((publications.len() + tickets.len() + 1) * TICKET_BYTES);
+        publications.encode(output);
         tickets.encode(output);
         bytes
     }

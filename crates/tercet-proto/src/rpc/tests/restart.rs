@@ -410,3 +410,24 @@ fn refuse_a_truncated_record_and_a_later_version() {
     bytes["tercet-handover".len()] += 1;
     assert_eq!(HandoverRecord::from_bytes(&bytes).err(), Some(HandoverError::LaterRelease));
 }
+
+#[test]
+fn hold_a_lookup_until_the_successor_publishes_its_name_or_a_timeout() {
+    let (mut cluster, _) = create_cluster();
+    let object = cluster.endpoints[HOST].create_object(Default::default()).1;
+    let uris =
+        ["kept", "abandoned", "unpublished"].map(|name| cluster.endpoints[HOST].publish(name, object.into()).unwrap());
+    cluster.hand_over();
+    let references = uris.map(|uri| cluster.endpoints[CALLEE].connect(&uri));
+    let get_states = |cluster: &mut Cluster| references.map(|reference| cluster.get_state(CALLEE, reference));
+    cluster.run_for(SECOND);
+    assert_eq!(get_states(&mut cluster), [const { ReferenceState::Pending }; 3]);
+    let object = cluster.endpoints[HOST].create_object(Default::default()).1;
+    cluster.endpoints[HOST].publish("kept", object.into()).unwrap();
+    assert!(!cluster.endpoints[HOST].unpublish("unpublished"));
+    cluster.run_for(100 * MILLISECOND);
+    let refused = ReferenceState::Failed(ReferenceError::NotPublished);
+    assert_eq!(get_states(&mut cluster), [ReferenceState::Healthy, ReferenceState::Pending, refused.clone()]);
+    cluster.run_for(SECOND);
+    assert_eq!(get_states(&mut cluster), [ReferenceState::Healthy, refused.clone(), refused]);
+}
