@@ -8,4 +8,6 @@ mod peer;
 mod recipient;
 
 pub use giver::Scenario;
+pub use log::{LogRef, LogServer};
 pub use peer::{Peer, PeerRef, PeerServer};
+pub use recipient::Action;

@@ -29,15 +29,20 @@ pub trait Log {
 }
 
 pub struct LogServer {
-    entries: Mutex<Vec<u64>>,
+    entries: Arc<Mutex<Vec<u64>>>,
     live_count: Arc<AtomicU64>,
 }
 
 impl LogServer {
     /// `live_count` counts this object until it is dropped.
     pub fn new(live_count: Arc<AtomicU64>) -> Self {
+        Self::with_entries(Arc::default(), live_count)
+    }
+
+    /// `entries` stands for the storage of a persistent object.
+    pub fn with_entries(entries: Arc<Mutex<Vec<u64>>>, live_count: Arc<AtomicU64>) -> Self {
         live_count.fetch_add(1, Ordering::Relaxed);
-        Self { entries: Mutex::default(), live_count }
+        Self { entries, live_count }
     }
 }
 

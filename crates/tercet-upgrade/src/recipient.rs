@@ -18,6 +18,7 @@ use crate::peer::PeerRef;
 const LENGTHS: [usize; 6] = [0, 500, 16_000, 60_000, 300_000, 12_000_000];
 
 #[derive(Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is a few lines of `Action::perform`")]
 pub enum Action {
     /// Appends its value, which must also be the number of earlier entries.
     Append(u64),
@@ -35,7 +36,7 @@ pub enum Action {
 }
 
 impl Action {
-    pub async fn perform(&self, node: &Node, log: &LogRef) -> Result<()> {
+    pub(crate) async fn perform(&self, node: &Node, log: &LogRef) -> Result<()> {
         match self {
             &Self::Append(entry) => append_entry(log, entry).await,
             Self::PassOn { entry, next } => {

@@ -1,12 +1,15 @@
 //! Runs processes of two releases. `scripts/check-upgrade` builds the previous one, and names it in `PREVIOUS_NODE`.
 
 use std::process::Stdio;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::{join_all, try_join_all};
-use tercet::{AdministrationRef, CallError, Config, Node, Reference, TimingPhase, TimingTotals, Uri, Value};
-use tercet_upgrade::{PeerRef, Scenario};
+use tercet::{
+    AdministrationRef, CallError, Config, Node, NodeKey, Reference, Remote, TimingPhase, TimingTotals, Uri, Value,
+};
+use tercet_upgrade::{Action, LogRef, LogServer, PeerRef, Scenario};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
@@ -150,6 +153,50 @@ async fn upgrade_and_roll_back_each_node_after_a_shutdown() -> Result<()> {
 #[ignore = "needs the previous release; run scripts/check-upgrade"]
 async fn upgrade_and_roll_back_each_node_after_a_kill() -> Result<()> {
     upgrade_and_roll_back(9, true).await
+}
+
+/// That holder has no tokens, so its references break. Its certificates, and its gifts after the restart, work.
+#[tokio::test]
+#[ignore = "needs the previous release; run scripts/check-upgrade"]
+async fn take_over_a_host_whose_holder_has_the_previous_release() -> Result<()> {
+    let (directory, entries) = (tempfile::tempdir()?, Arc::<Mutex<Vec<u64>>>::default());
+    let stored_entries = entries.clone();
+    let builder = Node::builder().key(NodeKey::generate()).listen("127.0.0.1:0".parse()?);
+    let builder = builder.state_directory(directory.path()).object_loader(move |node, _| {
+        let log = LogServer::with_entries(stored_entries.clone(), Arc::default());
+        std::future::ready(anyhow::Ok(Some(LogRef::new(&node, log))))
+    });
+    let (mut host, giver) = (builder.clone().start().await?, Node::builder().start().await?);
+    let log: LogRef = giver.connect(&host.publish("log", &host.load_persistent::<LogRef>(1.into()).await?)?).await?;
+    let process = Process::start(Release::Previous, 1, "127.0.0.1:0").await?;
+    let holder: PeerRef = giver.connect(&process.uri).await?;
+    let (relay, holding) = (holder.create_log().await?, holder.receive(Action::AppendUntilRevoked, vec![log.clone()]));
+    while log.read().await?.len() < 2 {}
+
+    let (mut confirmed, mut next_entry) = (vec![0, 1], 2);
+    for _ in 0..2 {
+        let certificate = log.issue_certificate(process.uri.node_id()).await?;
+        let mut restart = tokio::spawn({
+            let builder = builder.clone();
+            async move { tokio::join!(host.shutdown_for_successor(Duration::ZERO), builder.start()) }
+        });
+        while !restart.is_finished() {
+            confirmed.extend(relay.append_to(log.clone(), next_entry).await?.is_ok().then_some(next_entry));
+            next_entry += 1;
+        }
+        let (report, successor) = (&mut restart).await?;
+        ensure!(report.is_handed_over && report.interrupted.incoming_call_count == 0, "{report:?}");
+        host = successor?;
+        holder.redeem(certificate).await?.read().await?;
+        relay.append_to(log.clone(), next_entry).await?.map_err(|error| anyhow!(error))?;
+        next_entry += 1;
+    }
+    let error = holding.await?.expect_err("the reference was neither revoked nor restored");
+    ensure!(error.contains("the gift ended with"), "{error}");
+    let entries = entries.lock().unwrap();
+    ensure!(entries.is_sorted_by(|left, right| left < right), "a call ran twice or out of order: {entries:?}");
+    ensure!(confirmed.iter().all(|entry| entries.contains(entry)), "{confirmed:?} is not within {entries:?}");
+    Ok(())
 }
 
 /// These are the calls of `tercet top`.

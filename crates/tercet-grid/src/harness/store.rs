@@ -3,13 +3,13 @@
 //! Each process appends to a log of its own, and replays those of its predecessors.
 
 use std::{
-    collections::HashMap,
     fs,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tercet_check::{
     ObjectId,
@@ -22,8 +22,8 @@ pub struct Store(Mutex<(Contents, LogWriter)>);
 
 #[derive(Default)]
 struct Contents {
-    execution_counts: HashMap<ObjectId, u64>,
-    upload_offsets: HashMap<Artifact, u64>,
+    execution_counts: FxHashMap<ObjectId, u64>,
+    upload_offsets: FxHashMap<Artifact, u64>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

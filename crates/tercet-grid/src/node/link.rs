@@ -61,19 +61,19 @@ impl Link {
         Self { connection, _task: AbortOnDropHandle::new(task) }
     }
 
-    /// Returns the connection, unless the node is suspect, draining or down.
+    /// Returns the connection, unless the node is suspect, draining or down. Calls and gifts wait for one that is restoring.
     pub fn get_connection(&self) -> Option<Arc<Connection>> {
         let connection = self.connection.borrow().clone();
-        connection.filter(|connection| is_healthy(&connection.peer.service.state()))
+        connection.filter(|connection| is_usable(&connection.peer.service.state()))
     }
 
-    /// Waits until the node is healthy.
+    /// Waits until [`Self::get_connection`] would succeed.
     pub async fn wait_for_connection(&self) -> Arc<Connection> {
         let mut receiver = self.connection.clone();
         loop {
             let recovery = receiver.borrow_and_update().clone().map(async |connection| {
-                let state = connection.peer.service.wait_for_state(is_healthy).await;
-                is_healthy(&state).then_some(connection)
+                let state = connection.peer.service.wait_for_state(is_usable).await;
+                is_usable(&state).then_some(connection)
             });
             tokio::select! {
                 Some(Some(connection)) = OptionFuture::from(recovery) => return connection,
@@ -131,6 +131,10 @@ async fn open_connection(
     };
     let objects = indexes.iter().zip(remotes.into_iter().flatten()).map(acquire_object).collect();
     Ok(Connection { peer: Peer { name, service }, objects, has_drained: Arc::default() })
+}
+
+fn is_usable(state: &ReferenceState) -> bool {
+    matches!(state, ReferenceState::Healthy | ReferenceState::Restoring)
 }
 
 fn is_healthy(state: &ReferenceState) -> bool {

@@ -118,6 +118,10 @@ impl Candidates {
         self.have_addresses_failed() && !self.expects_dial_back()
     }
 
+    pub fn has_closed_port(&self) -> bool {
+        self.resolved.iter().any(|candidate| candidate.is_udp_closed || candidate.is_tcp_closed)
+    }
+
     fn expects_dial_back(&self) -> bool {
         self.dial_back.as_ref().is_some_and(|state| state.is_host_connected || state.connection.is_some())
     }

@@ -11,6 +11,7 @@ use super::candidates::Candidates;
 use super::noise::Mode;
 use super::packet::{HANDSHAKE_VERSION, Header, Retry};
 use super::parameters::{Answer, Refusal};
+use super::planned_outage::{PlannedOutage, SLOW_STEP_INTERVAL};
 use super::request::{Exchange, Request, Step};
 use super::{Agreement, Context, Credential, HandshakeJob, JobOutput, Role, Side};
 use crate::config::MAX_DATAGRAM_BYTES;
@@ -50,6 +51,8 @@ pub(crate) struct Initiator {
     last_retry: Option<Time>,
     /// The version in the latest `VersionMismatch`.
     reported_version: Option<u8>,
+    /// Present until the successor of a host that has stopped for a restart answers.
+    outage: Option<Box<PlannedOutage>>,
     pub deadline: Time,
 }
 
@@ -100,12 +103,24 @@ impl Initiator {
             retransmit_at: now,
             last_retry: None,
             reported_version: None,
+            outage: None,
             deadline: now + timeout,
         }
     }
 
     pub fn is_before_first_message(&self) -> bool {
         self.request.payload.is_empty()
+    }
+
+    /// Looks for the successor of a host that has stopped at `started_at`. An earlier handshake has found its port closed,
+    /// unless that is now.
+    pub fn expect_successor(&mut self, context: &Context, started_at: Time) {
+        let (is_port_closed, resolve_at) = (started_at < context.now, context.now + SLOW_STEP_INTERVAL);
+        if is_port_closed {
+            // A refused dial ends the handshake.
+            self.candidates.dials_start_at = resolve_at;
+        }
+        self.outage = Some(Box::new(PlannedOutage { started_at, is_port_closed, resolve_at }));
     }
 
     /// Skips the rest of a backoff, unless the host has asked for a delay.
@@ -125,6 +140,7 @@ impl Initiator {
             return Some(Outcome::Failed(error));
         }
         if self.awaits_response() {
+            self.advance_outage(context);
             self.send_due_datagrams(context, &[]);
             self.candidates.start_due_dials(context, key);
         } else if self.stage != Stage::Working
@@ -147,7 +163,9 @@ impl Initiator {
 
     pub fn next_deadline(&self, now: Time, input_lag: InputLag) -> Time {
         let deadline = self.candidates.next_address_at().min(self.deadline);
-        let transmission_at = input_lag.postpone_deadline(now, self.candidates.next_dial_at().min(self.retransmit_at));
+        let resolve_at = self.outage.as_ref().map_or(Time::MAX, |outage| outage.resolve_at);
+        let transmission_at = self.candidates.next_dial_at().min(self.get_retransmission_time());
+        let transmission_at = input_lag.postpone_deadline(now, transmission_at).min(resolve_at);
         if self.awaits_response() { deadline.min(transmission_at) } else { deadline }
     }
 
@@ -275,6 +293,24 @@ impl Initiator {
         self.responses.into_iter().filter_map(|(source, _, packet)| (!packet.is_empty()).then_some((source, packet)))
     }
 
+    fn advance_outage(&mut self, context: &mut Context) {
+        let Some(outage) = &mut self.outage else { return };
+        outage.is_port_closed |= self.candidates.has_closed_port();
+        if outage.resolve_at <= context.now {
+            outage.resolve_at = context.now + SLOW_STEP_INTERVAL;
+            self.candidates.resolve_names_again(context);
+        }
+    }
+
+    fn get_retransmission_time(&self) -> Time {
+        match &self.outage {
+            Some(outage) if self.retransmit_at < Time::MAX => {
+                self.retransmit_at.min(outage.compute_retransmission_time(self.transmitted_at))
+            }
+            _ => self.retransmit_at,
+        }
+    }
+
     fn awaits_response(&self) -> bool {
         self.stage == Stage::Sent && self.responses.is_empty()
     }
@@ -303,7 +339,8 @@ impl Initiator {
             return;
         }
         let read_time = context.input_lag.compute_read_time(context.now);
-        let is_repetition = self.retransmit_at <= if self.transmission_count == 0 { context.now } else { read_time };
+        let is_repetition =
+            self.get_retransmission_time() <= if self.transmission_count == 0 { context.now } else { read_time };
         if is_repetition {
             let (timeout, count) = (self.retransmission_timeout, self.transmission_count);
             self.retransmit_at = context.now + context.rng.compute_backoff(timeout, count, PROBE_INTERVAL);
@@ -340,6 +377,7 @@ impl Initiator {
         let (timeout, remaining) = (context.config.handoff_timeout, self.deadline - context.now);
         let max_delay = if source.connection.is_some() { remaining / 4 } else { remaining - remaining / 4 };
         let due_at = context.now + retry.delay.min(max_delay.max(timeout / 16));
+        self.outage = None;
         (self.last_retry, self.transmission_count, self.retransmit_at) = (Some(retry.sent_at), 0, due_at);
         self.retransmission_timeout = self.retransmission_timeout.max(CONTROL_RETRY_INTERVAL);
         // A `Retry` in a datagram shows that no connection is needed.

@@ -17,6 +17,7 @@ mod noise;
 mod packet;
 mod parameters;
 mod peer_filter;
+mod planned_outage;
 mod request;
 mod responder;
 mod retry;

@@ -20,6 +20,8 @@ use crate::{Address, Event, NodeId, PeerDescription, ReferenceError, ReferenceId
 pub(in crate::rpc) const RETRY_INTERVAL: Duration = scale(PROBE_INTERVAL, 1, 2);
 /// In a long outage, the wait between two handshakes is this part of its duration.
 const LONG_OUTAGE_DIVISOR: u32 = 64;
+/// After a planned stop the successor is expected soon, and each handshake after the first sets its own pace.
+const PLANNED_RETRY_INTERVAL: Duration = scale(INITIAL_TIMEOUT, 1, 5);
 
 /// Admits a handshake with any later incarnation of a host.
 pub(in crate::rpc) struct HostCredential {
@@ -86,7 +88,7 @@ pub(in crate::rpc) struct Restoration {
     /// Why that session ended.
     cause: ReferenceError,
     /// The start of the outage.
-    started_at: Time,
+    pub started_at: Time,
     /// Only its latest timer starts an attempt.
     timer_number: u64,
 }
@@ -201,14 +203,23 @@ impl Tables {
     }
 
     /// Schedules the next handshake, or gives up once the tokens have expired.
-    pub fn retry_restoration(&mut self, generation: HostGeneration, add_jitter: impl FnOnce(Duration) -> Duration) {
+    pub fn retry_restoration(
+        &mut self,
+        generation: HostGeneration,
+        is_port_closed: bool,
+        add_jitter: impl FnOnce(Duration) -> Duration,
+    ) {
         let Some(restoration) = self.restorations.entries.get_mut(&generation) else { return };
         let (outage, expiry) = (self.now - restoration.started_at, restoration.credential.expiry);
         if expiry <= self.now {
             let error = restoration.credential.create_timeout_error(restoration.credential.lifetime);
             return self.fail_restoration(generation, &error);
         }
-        let delay = outage.clamp(INITIAL_TIMEOUT, RETRY_INTERVAL).max(outage / LONG_OUTAGE_DIVISOR);
+        let delay = match restoration.is_planned() && is_port_closed {
+            true => PLANNED_RETRY_INTERVAL,
+            false => outage.clamp(INITIAL_TIMEOUT, RETRY_INTERVAL),
+        };
+        let delay = delay.max(outage / LONG_OUTAGE_DIVISOR);
         self.schedule_attempt(generation, expiry.min(self.now + add_jitter(delay)));
     }
 

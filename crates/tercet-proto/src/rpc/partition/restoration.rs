@@ -30,13 +30,17 @@ pub(super) fn attempt_restoration(partition: &mut Partition, generation: HostGen
     // A host that is only slow must get no handshake.
     let silent_address =
         restoration.suspect_sessions.first().filter(|_| restoration.is_speculative()).map(|own| own.1.into());
+    let outage_start = restoration.is_planned().then_some(restoration.started_at);
     let dial = restoration.prepare_dial(partition.tables.now);
     match (!is_expired).then(|| routing::dial_host(partition, generation.host, &quota, dial)) {
         Some(Ok(key)) => {
             _ = partition.update_link(key, |link| {
-                link.update_initiator(|initiator, _| initiator.candidates.excluded_address = silent_address)
+                link.update_initiator(|initiator, context| {
+                    initiator.candidates.excluded_address = silent_address;
+                    outage_start.inspect(|&start| initiator.expect_successor(context, start));
+                })
             })
         }
-        _ => partition.tables.retry_restoration(generation, |delay| delay),
+        _ => partition.tables.retry_restoration(generation, false, |delay| delay),
     }
 }

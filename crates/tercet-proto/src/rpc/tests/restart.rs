@@ -431,3 +431,41 @@ fn hold_a_lookup_until_the_successor_publishes_its_name_or_a_timeout() {
     cluster.run_for(SECOND);
     assert_eq!(get_states(&mut cluster), [ReferenceState::Healthy, refused.clone(), refused]);
 }
+
+#[test]
+fn find_the_successor_of_a_planned_stop_within_a_small_part_of_the_outage() {
+    for outage in [100, 1000, 1150, 5000].map(Duration::from_millis) {
+        let (mut cluster, _) = create_cluster();
+        cluster.suspend_holders(false);
+        cluster.stop_host();
+        cluster.rejected = Some(HOST);
+        let earlier_count = cluster.get_counters(CALLER).bytes_sent;
+        cluster.run_for(outage);
+        let byte_count = cluster.get_counters(CALLER).bytes_sent - earlier_count;
+        cluster.restart_host(&Config::default());
+        let delay = cluster.run_until(Cluster::has_restore_request);
+        let case = format!("{outage:?}: {delay:?}, {byte_count} bytes, {} dials", cluster.dial_counts[CALLER]);
+        assert!(delay <= (outage / 20).max(30 * MILLISECOND) && byte_count <= 40_000, "{case}");
+        assert!(cluster.dial_counts[CALLER] as u64 <= 1 + 2 * outage.as_secs(), "{case}");
+    }
+}
+
+#[test]
+fn follow_a_name_to_the_successor_of_a_planned_stop_whose_address_is_silent() {
+    let (mut cluster, unnamed) = create_cluster();
+    cluster.endpoints[CALLER].reference(unnamed).release();
+    cluster.run_for(60 * SECOND);
+    cluster.named_endpoint = Some(HOST);
+    let uri = Uri::new(&NodeKey::from_bytes([HOST as u8; 32]), "object", ["host.test:1".parse().unwrap()]);
+    cluster.endpoints[CALLER].connect(&uri);
+    cluster.run_for(SECOND);
+    cluster.suspend_holders(false);
+    cluster.stop_host();
+    cluster.isolated = Some(HOST);
+    cluster.run_for(3 * SECOND);
+    cluster.restart_host(&Config::default());
+    cluster.endpoints.swap(HOST, CALLEE);
+    (cluster.named_endpoint, cluster.isolated) = (Some(CALLEE), Some(HOST));
+    cluster.run_for(SECOND * 2 / 3);
+    assert_eq!(cluster.endpoints[CALLEE].statistics().counters.handshakes_completed, 1);
+}

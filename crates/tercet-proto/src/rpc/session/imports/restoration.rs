@@ -193,7 +193,8 @@ pub(super) fn handle_failed_handshake(context: &mut Context, error: &ReferenceEr
     let Some(generation) = find_dialed_generation(context).filter(|_| context.peer.info().is_none()) else { return };
     match error {
         ReferenceError::Session(HandshakeTimeout { .. } | PortClosed(_) | UnusableAddresses(_) | Limit(_)) => {
-            context.tables.retry_restoration(generation, |delay| context.link.add_jitter(delay))
+            let is_port_closed = matches!(error, ReferenceError::Session(PortClosed(_)));
+            context.tables.retry_restoration(generation, is_port_closed, |delay| context.link.add_jitter(delay))
         }
         _ => context.tables.fail_restoration(generation, error),
     }
