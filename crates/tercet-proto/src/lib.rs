@@ -27,6 +27,7 @@ mod log;
 mod memory;
 mod packet;
 mod pool;
+mod prefetch;
 mod record;
 mod rpc;
 mod small_map;

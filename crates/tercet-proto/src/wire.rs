@@ -344,7 +344,11 @@ impl<'a, T: Wire<'a>> Wire<'a> for Vec<T> {
 pub(crate) fn decode_list<'a, T: Wire<'a>>(input: &mut &'a [u8], max_length: usize) -> Result<Vec<T>, Malformed> {
     match usize::decode(input)? {
         0 => Ok(Vec::new()),
-        length if length <= max_length => (0..length).map(|_| T::decode(input)).collect(),
+        length if length <= max_length => {
+            // Each element takes at least one byte.
+            let mut list = Vec::with_capacity(length.min(input.len()));
+            (0..length).try_for_each(|_| T::decode(input).map(|element| list.push(element))).map(|()| list)
+        }
         _ => Err(Malformed),
     }
 }

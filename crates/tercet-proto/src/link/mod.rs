@@ -66,6 +66,7 @@ use crate::crypto::keys::{KeySchedule, PacketKey};
 use crate::handshake::{Agreement, Role, Ticket};
 use crate::io::SessionKey;
 use crate::packet::{Ack, ChannelId, Frame, PathKind, Segment, Source};
+use crate::prefetch::prefetch_value;
 use crate::time::Nanos;
 use crate::timers::{INITIAL_TIMEOUT, MIN_ACKNOWLEDGEMENT_WAIT, PROBE_INTERVAL};
 use crate::transfer::{Direction, MIN_BULK_BYTES};
@@ -178,6 +179,14 @@ impl Link {
         link.apply_role(transport, source, role, ticket);
         source.connection.inspect(|&id| link.attach_connection(transport, id, source.address));
         link
+    }
+
+    #[inline]
+    pub fn prefetch_records(&self) {
+        prefetch_value(self);
+        for keys in [&self.cipher.send_keys, &self.cipher.receive_keys] {
+            keys.cached_key().map(Arc::as_ref).map(prefetch_value);
+        }
     }
 
     fn apply_role(&mut self, transport: &mut Transport, source: Source, role: Role, ticket: Option<Ticket>) {

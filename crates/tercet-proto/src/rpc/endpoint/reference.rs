@@ -30,6 +30,7 @@ impl<'a> ReferenceHandle<'a> {
     /// With `returns_reference`, also returns a pipelined reference. The first reference of the result is then another
     /// handle to the same ID.
     pub fn start_call(&mut self, call: OutgoingCall) -> Result<(CallId, Option<ReferenceId>), RejectReason> {
+        self.partition.limit_queued_references();
         let charge = self.admit_call(&call).inspect_err(|_| {
             self.partition.tables.calls.counters.calls_not_executed += 1;
             self.partition.discard_message(&call.message);
@@ -63,6 +64,7 @@ impl<'a> ReferenceHandle<'a> {
 
     /// Gives up one handle. Calls that were made on the reference are still delivered.
     pub fn release(&mut self) {
+        self.partition.limit_queued_references();
         self.partition.tables.release_reference(self.id);
     }
 

@@ -75,14 +75,14 @@ pub(in crate::rpc) struct DeferredGift {
     pub promise: Option<Route>,
 }
 
-/// What the recipient's session needs to describe a gift.
+/// What the recipient's session needs to describe a gift. It has the size of a descriptor, so a list is converted in place.
 pub(in crate::rpc) enum Offer {
     /// It needs nothing of that session.
     Ready(Descriptor),
     /// This node hosts the object.
-    Fork { gift: ForeignGift, object_number: u64 },
+    Fork { gift: Box<ForeignGift>, object_number: u64 },
     /// The reference is unconfirmed, or belongs to another partition.
-    Deferred { gift: ForeignGift, promise: Option<(Route, Box<Certificate>)> },
+    Deferred { gift: Box<ForeignGift>, promise: Option<(Route, Box<Certificate>)> },
 }
 
 impl Tables {
@@ -94,6 +94,10 @@ impl Tables {
 
     #[inline(never)]
     fn merge_gifts(&mut self, own: Vec<Gift>, lent: Vec<(usize, ForeignGift)>) -> Vec<OutgoingGift> {
+        // This reuses the buffer, whose copy would cost a wide message its page faults.
+        if own.is_empty() {
+            return lent.into_iter().map(|(_, gift)| OutgoingGift::Lent(gift)).collect();
+        }
         let mut gifts = Vec::with_capacity(own.len() + lent.len());
         let mut own = own.into_iter().map(|gift| OutgoingGift::Own(self.fence_gift(gift)));
         for (index, gift) in lent {
@@ -222,7 +226,7 @@ impl Tables {
 
     pub fn discard_offer(&mut self, offer: Offer) {
         if let Offer::Fork { gift, .. } | Offer::Deferred { gift, .. } = offer {
-            self.outbox.release_foreign_gift(gift);
+            self.outbox.release_foreign_gift(*gift);
         }
     }
 }

@@ -32,7 +32,7 @@ pub(in crate::rpc) fn create_offers(
             OutgoingGift::Lent(gift) => gift,
         });
         gifts.for_each(|gift| partition.tables.release_outgoing_gift(gift));
-        return Vec::from_iter(first.map(|gift| Offer::Fork { gift, object_number: 0 }));
+        return Vec::from_iter(first.map(|gift| Offer::Fork { gift: gift.into(), object_number: 0 }));
     };
     let recipient = Recipient { session: partition.tables.outbox.create_address(key), node_id: peer.node_id };
     if gifts.len() > MAX_SLOW_START_GIFTS {
@@ -164,7 +164,7 @@ fn offer_lent_gift(
         tables.references[lent.gift.gift.reference].adopt_shared_gifts();
         create_offer(partition, lent.gift, recipient, has_wormhole, list)
     } else {
-        Offer::Deferred { gift: lent, promise: None }
+        Offer::Deferred { gift: lent.into(), promise: None }
     }
 }
 
@@ -189,10 +189,13 @@ fn create_offer(
             // The recipient would redeem the certificate of a promise at once.
             let route = reference.route.filter(|_| reference.is_promise() && lazy_since.is_none());
             let promise = route.and_then(|route| Some((route, Box::new(issue(partition).ok()?.certificate))));
-            return Offer::Deferred { gift: ForeignGift::new(partition.tables.outbox.partition, gift), promise };
+            return Offer::Deferred { gift: ForeignGift::new(partition.tables.outbox.partition, gift).into(), promise };
         }
         (Poll::Ready(Ok(Route { session: SessionKey::LOOPBACK, .. })), Some(object)) => {
-            return Offer::Fork { gift: ForeignGift::new(tables.outbox.partition, gift), object_number: object.number };
+            return Offer::Fork {
+                gift: ForeignGift::new(tables.outbox.partition, gift).into(),
+                object_number: object.number,
+            };
         }
         (Poll::Ready(Ok(_)), ..) => issue(partition).map(|new| list.describe_certificate(new, lazy_since)),
         (Poll::Ready(Err(error)), ..) => Err(error),

@@ -41,6 +41,8 @@ use crate::*;
 /// One `handle_timeout` handles this many timers of sessions and releases of exports. The others stay due, so that other
 /// peers are served in between.
 pub(super) const STEP_SIZE: usize = 64;
+/// Beyond this, each call or release runs up to two queued effects. The latest calls stay unsent, so they can still be changed.
+const MAX_QUEUED_REFERENCES: usize = 32;
 
 pub(super) struct Partition {
     pub transport: Transport,
@@ -106,6 +108,14 @@ impl Partition {
     #[inline]
     pub fn run_next_task(&mut self) -> bool {
         self.tables.outbox.poll_task().map(|task| self.run_task(task)).is_some()
+    }
+
+    /// Advances the oldest references of a burst of operations, while their records and payloads are still in the CPU's cache.
+    #[inline]
+    pub fn limit_queued_references(&mut self) {
+        for _ in MAX_QUEUED_REFERENCES..self.tables.outbox.references.len().min(MAX_QUEUED_REFERENCES + 2) {
+            self.run_next_task();
+        }
     }
 
     /// Whether a poll would do or return anything.

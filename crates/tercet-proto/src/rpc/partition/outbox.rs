@@ -139,6 +139,10 @@ impl<K: Key> UniqueQueue<K> {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.order.len()
+    }
+
     pub fn contains(&self, key: K) -> bool {
         self.members.contains_key(key)
     }

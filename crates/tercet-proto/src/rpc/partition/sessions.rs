@@ -23,6 +23,8 @@ pub(in crate::rpc) struct Sessions {
     run_queues: [RunQueue; MAX_CLASSES],
     /// The traffic classes whose run queues are not empty.
     pub runnable_classes: ClassSet,
+    /// The session of the latest update, which is in the CPU's cache.
+    latest: SessionKey,
 }
 
 impl Sessions {
@@ -75,6 +77,9 @@ impl Sessions {
         change: impl FnOnce(&mut ActiveSession) -> T,
     ) -> Option<T> {
         let session = &mut **self.entries.get_mut(key)?;
+        if std::mem::replace(&mut self.latest, key) != key {
+            session.prefetch_records();
+        }
         let previous_state = session.peer.state;
         let mut active = session.activate(key, transport, tables);
         let output = change(&mut active);

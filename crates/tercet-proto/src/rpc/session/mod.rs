@@ -31,7 +31,8 @@ pub(super) use self::peer::{Peer, SessionState};
 pub(super) use self::silent_giver::{find_interruption, interrupt_call, interrupt_stream};
 use super::partition::Tables;
 use crate::io::SessionKey;
-use crate::link::{SessionLink, Transport};
+use crate::link::{Link, SessionLink, Transport};
+use crate::prefetch::prefetch_value;
 use crate::stream::Streams;
 use crate::{ClassSet, SessionId};
 
@@ -73,6 +74,15 @@ impl Session {
         let context =
             Context { link, tables, peer: &mut self.peer, imports: &mut self.imports, streams: &mut self.streams };
         ActiveSession { exports: &mut self.exports, dispatcher: &mut self.dispatcher, context }
+    }
+
+    /// Most of a partition's sessions are not in the CPU's cache. Their lines would otherwise be loaded one after another.
+    #[inline(never)]
+    pub fn prefetch_records(&self) {
+        prefetch_value(self);
+        self.peer.info().map(prefetch_value);
+        self.peer.dial.as_deref().map(prefetch_value);
+        self.link.get().map(Link::prefetch_records);
     }
 
     #[inline]

@@ -45,7 +45,7 @@ impl Exports {
                 if self.update(context, number, |promise, context| promise.resolve(context)) == Some(true) =>
             {
                 call.promise = None;
-                request_local_fork(context, number, gift, rights);
+                request_local_fork(context, number, *gift, rights);
                 Descriptor::Promise
             }
             (offer, _) => self.describe(context, offer, rights),
@@ -66,10 +66,10 @@ impl Exports {
             Offer::Fork { gift, object_number } => {
                 let reference = ReferenceNumber(2 * self.allocate_number() + 1);
                 if let Err(error) = self.insert(context, reference, Source::LocalGift, None) {
-                    context.tables.outbox.release_foreign_gift(gift);
+                    context.tables.outbox.release_foreign_gift(*gift);
                     return Descriptor::Broken(error.into());
                 }
-                request_local_fork(context, reference, gift, rights);
+                request_local_fork(context, reference, *gift, rights);
                 Descriptor::Hosted { reference, object_number }
             }
             Offer::Deferred { gift, promise } => {

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use slotmap::Key;
+
 use super::{Context, clear_target, insert_import};
 use crate::io::SessionKey;
 use crate::rpc::frame::ExportFrame;
@@ -19,30 +21,33 @@ pub(in crate::rpc) fn receive_references(context: &mut Context, message: &mut Me
 
 #[inline(never)]
 fn apply_descriptors(context: &mut Context, descriptors: &mut Vec<Descriptor>) -> Vec<ReferenceId> {
-    let create_reference = |_| context.tables.create_reference(context.link.key(), State::Promised);
-    let ids = Vec::from_iter(descriptors.iter().map(create_reference));
+    // A group creates all its references, so that each record is written once, and those of one host are adjacent.
+    let mut ids = vec![ReferenceId::null(); descriptors.len()];
     let mut descriptors = descriptors.drain(..);
-    for (index, &id) in ids.iter().enumerate() {
-        match descriptors.next().expect("each ID has a descriptor") {
-            Descriptor::Group(group) => apply_group(context, &ids[index..], descriptors.as_slice(), *group),
-            // Its group has given it a certificate.
-            Descriptor::Sibling if !context.tables.references[id].is_promise() => {}
-            descriptor => apply_descriptor(context, id, descriptor),
+    for index in 0..ids.len() {
+        let descriptor = descriptors.next().expect("each ID has a descriptor");
+        if !ids[index].is_null() {
+            continue;
+        }
+        ids[index] = context.tables.create_reference(context.link.key(), State::Promised);
+        match descriptor {
+            Descriptor::Group(group) => apply_group(context, &mut ids[index..], descriptors.as_slice(), *group),
+            descriptor => apply_descriptor(context, ids[index], descriptor),
         }
     }
     ids
 }
 
 /// Starts the handoffs of a group's members. `ids` starts with the group's own reference, and `later` follows it.
-fn apply_group(context: &mut Context, ids: &[ReferenceId], later: &[Descriptor], descriptor: GroupDescriptor) {
+fn apply_group(context: &mut Context, ids: &mut [ReferenceId], later: &[Descriptor], descriptor: GroupDescriptor) {
     let (GroupDescriptor { group, lazy_since, offsets }, tables) = (descriptor, &mut *context.tables);
     let is_unclaimed = |&offset: &usize| {
-        matches!(later.get(offset.wrapping_sub(1)), Some(Descriptor::Sibling))
-            && tables.references[ids[offset]].is_promise()
+        matches!(later.get(offset.wrapping_sub(1)), Some(Descriptor::Sibling)) && ids[offset].is_null()
     };
     if !offsets.iter().all(is_unclaimed) {
         return apply_descriptor(context, ids[0], Descriptor::Unknown);
     }
+    offsets.iter().for_each(|&offset| ids[offset] = tables.create_reference(context.link.key(), State::Promised));
     let references = std::iter::once(0).chain(offsets).map(|offset| ids[offset]).collect();
     let group = Arc::new(HeldGroup { group, references, giver_id: Some(context.peer.node_id) });
     let lazy_age = lazy_since.map(|since| context.link.estimate_peer_time() - since);
