@@ -117,6 +117,12 @@ impl Environment for RealEnvironment {
         path
     }
 
+    /// Without a descriptor store, the successor must wait first. A later fault can kill it.
+    fn prepare_restart(&self, node: &Node, has_record: bool) -> BoxFuture<()> {
+        let (node, timeout) = (node.clone(), if has_record { Duration::from_secs(5) } else { Duration::ZERO });
+        Box::pin(async move { _ = tokio::time::timeout(timeout, node.wait_for_successor()).await })
+    }
+
     fn exit_process(&self) {
         std::process::exit(0);
     }

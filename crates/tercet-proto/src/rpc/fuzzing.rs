@@ -7,7 +7,7 @@ use super::frame::{ExportFrame, Frame, ImportFrame, encode_with_prefix};
 use super::holder::{ExecutionBound, HeldGroup, State};
 use super::ids::PlaceholderNumber;
 use super::message::Descriptor;
-pub use super::persistence::fuzzing::open_state;
+pub use super::persistence::fuzzing::{open_handover, open_state};
 use super::session::imports;
 use crate::handshake::SessionInfo;
 use crate::io::SessionKey;

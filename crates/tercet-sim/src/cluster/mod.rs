@@ -48,6 +48,12 @@ async fn run_actions(plan: &Arc<Plan>) -> Recording {
     let mut recording = Recording::default();
     for (time, node, action) in plan.list_actions() {
         sleep_until(origin + time).await;
+        if let Action::Kill | Action::Pause(_) | Action::Isolate(_) = action {
+            let steps = processes[node].iter().filter_map(|process| process.get_restart_step());
+            let name = format!("{action:?}").split('(').next().unwrap_or_default().to_owned();
+            let count_step = |step| Observation::Counter(format!("planned restarts: {name} while {step:?}"), 1);
+            recording.observations.extend(steps.map(count_step));
+        }
         match action {
             Action::Start { incarnation } => {
                 let name = NodeName { identity: node as u32, incarnation };
@@ -63,7 +69,7 @@ async fn run_actions(plan: &Arc<Plan>) -> Recording {
                     recording.observations.extend(observations);
                 }
             }
-            Action::DiscardUnsyncedWrites => network.lock().get_disk(node).lock().lose_power(),
+            Action::DiscardUnsyncedWrites => network.lock().lose_power(node),
             Action::Pause(duration) => processes[node].iter().for_each(|process| process.pause(duration)),
             Action::Isolate(duration) => network.lock().isolate_machine(node, duration),
             Action::Resume => {}

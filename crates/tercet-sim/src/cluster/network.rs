@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -46,6 +47,9 @@ struct Machine {
     disk: Arc<Mutex<Disk>>,
     /// The senders and contents of the datagrams that the machine's next process receives again.
     replays: Vec<(usize, Vec<u8>)>,
+    /// What a planned restart has left in the service manager's descriptor store.
+    stored_port: Option<Arc<Mutex<Port>>>,
+    stored_record: Option<(PathBuf, Vec<u8>)>,
 }
 
 pub struct Network {
@@ -69,6 +73,8 @@ impl Network {
             port: Weak::new(),
             disk: Arc::new(Mutex::new(Disk::new(plan.restarts.disk, plan.seed ^ gateway as u64))),
             replays: Vec::new(),
+            stored_port: None,
+            stored_record: None,
         };
         Self {
             machines: plan.nodes.iter().enumerate().map(|(index, node)| create_machine(index, node.link)).collect(),
@@ -80,16 +86,40 @@ impl Network {
 
     /// The port is open until the result is dropped.
     pub fn open_port(&mut self, node: usize, socket_count: usize) -> Arc<Mutex<Port>> {
-        let mut port = Port::default();
+        let shared_port = self.machines[node].stored_port.take().unwrap_or_default();
+        let mut port = shared_port.lock();
         port.datagrams.resize_with(socket_count, Mailbox::default);
         port.errors.resize_with(socket_count, Mailbox::default);
         for (sender, bytes) in &self.machines[node].replays {
             let arrival_time = Instant::now() + self.random.draw_delay(Duration::from_secs(2));
             port.datagrams[sender % socket_count].insert(arrival_time, (to_address(*sender), bytes.clone()));
         }
-        let port = Arc::new(Mutex::new(port));
-        self.machines[node].port = Arc::downgrade(&port);
-        port
+        drop(port);
+        // Only a process with the record's directory stops a later one from taking it.
+        let machine = &mut self.machines[node];
+        machine.stored_record.take_if(|(path, _)| !machine.disk.lock().is_locked(path));
+        machine.port = Arc::downgrade(&shared_port);
+        shared_port
+    }
+
+    /// Keeps `port` open for the next process, unless another one has bound the address meanwhile.
+    pub fn store_handover(&mut self, node: usize, port: &Weak<Mutex<Port>>, directory: &Path, bytes: &[u8]) {
+        let machine = &mut self.machines[node];
+        if machine.port.ptr_eq(port) {
+            (machine.stored_port, machine.stored_record) = (port.upgrade(), Some((directory.into(), bytes.to_vec())));
+        }
+    }
+
+    pub fn take_handover(&mut self, node: usize, directory: &Path) -> Option<Vec<u8>> {
+        let stored = &mut self.machines[node].stored_record;
+        let record = if self.restarts.repeats_records { stored.clone() } else { stored.take() };
+        record.filter(|(path, _)| path == directory).map(|(_, bytes)| bytes)
+    }
+
+    pub fn lose_power(&mut self, node: usize) {
+        let machine = &mut self.machines[node];
+        (machine.stored_port, machine.stored_record) = (None, None);
+        machine.disk.lock().lose_power();
     }
 
     pub fn get_disk(&self, node: usize) -> Arc<Mutex<Disk>> {

@@ -4,14 +4,17 @@ use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::os::fd::OwnedFd;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use std::{fmt, io};
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use tercet::Config;
+use tercet::{Config, Node};
 use tercet::platform::{BoxFuture, Platform, Sockets, StateDirectory, StreamSocket};
 use tercet_check::{Event, History, NodeName};
 use tercet_proto::Entropy;
@@ -19,11 +22,21 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::disk::open_directory;
-use super::network::Network;
+use super::network::{Network, Port};
 use super::tcp::{TcpListener, TcpSocket};
 use super::udp::UdpSocket;
 use crate::catch_panic;
 use crate::workload::{Environment, NodePlan, Observation, find_node};
+
+/// A process's part in a planned restart.
+#[derive(Clone, Copy, Debug)]
+pub enum RestartStep {
+    Preparing,
+    Suspending,
+    Stopping,
+    /// It has taken the record, and reads no packet yet.
+    Inheriting,
+}
 
 pub struct Process {
     node: usize,
@@ -34,6 +47,9 @@ pub struct Process {
     killed: CancellationToken,
     history: Mutex<History>,
     observations: Arc<Mutex<Vec<Observation>>>,
+    port: Mutex<Weak<Mutex<Port>>>,
+    can_store_handover: AtomicBool,
+    restart_step: Mutex<Option<RestartStep>>,
 }
 
 impl Process {
@@ -47,7 +63,14 @@ impl Process {
             killed: CancellationToken::new(),
             history: Mutex::new(History::new(name)),
             observations: Arc::default(),
+            port: Mutex::default(),
+            can_store_handover: AtomicBool::new(false),
+            restart_step: Mutex::default(),
         }
+    }
+
+    pub fn get_restart_step(&self) -> Option<RestartStep> {
+        self.restart_step.lock().filter(|_| !self.killed.is_cancelled())
     }
 
     pub fn pause(&self, duration: Duration) {
@@ -70,6 +93,7 @@ impl fmt::Debug for Process {
 impl Platform for Process {
     fn bind(&self, address: Option<SocketAddr>, _: usize, _: &Config) -> io::Result<Sockets> {
         let port = self.network.lock().open_port(self.node, self.settings.partition_count);
+        (*self.port.lock(), *self.restart_step.lock()) = (Arc::downgrade(&port), None);
         let create_socket = |partition| {
             Box::new(UdpSocket { network: self.network.clone(), port: port.clone(), node: self.node, partition }) as _
         };
@@ -95,6 +119,28 @@ impl Platform for Process {
 
     fn read_wall_clock(&self) -> Duration {
         self.network.lock().restarts.read_wall_clock(self.elapsed())
+    }
+
+    fn read_system_time(&self) -> Duration {
+        self.elapsed()
+    }
+
+    fn can_store_handover(&self, _: usize) -> bool {
+        *self.restart_step.lock() = Some(RestartStep::Suspending);
+        self.can_store_handover.load(Relaxed)
+    }
+
+    fn store_handover(&self, directory: &Path, bytes: &[u8], _: &[OwnedFd]) -> io::Result<()> {
+        *self.restart_step.lock() = Some(RestartStep::Stopping);
+        self.network.lock().store_handover(self.node, &self.port.lock(), directory, bytes);
+        Ok(())
+    }
+
+    fn take_handover(&self, directory: &Path) -> Option<(Vec<u8>, Vec<OwnedFd>)> {
+        let bytes = self.network.lock().take_handover(self.node, directory)?;
+        *self.restart_step.lock() = Some(RestartStep::Inheriting);
+        self.record_observation(Observation::Counter("planned restarts: records taken".to_owned(), 1));
+        Some((bytes, Vec::new()))
     }
 
     fn open_state_directory(&self, path: &Path) -> io::Result<Box<dyn StateDirectory>> {
@@ -154,6 +200,12 @@ impl Environment for Process {
             self.network.lock().get_disk(self.node).lock().copy_directory(source.as_ref(), name.as_ref());
         }
         name.into()
+    }
+
+    fn prepare_restart(&self, _: &Node, has_record: bool) -> BoxFuture<()> {
+        *self.restart_step.lock() = Some(RestartStep::Preparing);
+        self.can_store_handover.store(has_record, Relaxed);
+        Box::pin(std::future::ready(()))
     }
 
     fn exit_process(&self) {

@@ -21,6 +21,7 @@ use tercet::{Node, NodeBuilder};
 use tercet_check::{Event, NodeName};
 use tokio::sync::SetOnce;
 
+use self::plan::FaultKind;
 pub use self::plan::{
     Action, Bottleneck, Firewall, LinkSettings, NodePlan, Plan, Scale, Scenario, find_node, to_address,
 };
@@ -31,6 +32,7 @@ use crate::random::Random;
 const PUBLISHED_NAME: &str = "root";
 /// Handlers can still run for this long after a shutdown.
 const EXIT_DELAY: Duration = Duration::from_millis(900);
+const GRACE_PERIOD: Duration = Duration::from_millis(50);
 /// Decimal, so that an ID in a report shows its node and its process.
 const IDS_PER_PROCESS: u64 = 100_000_000;
 const IDS_PER_NODE: u64 = 10_000 * IDS_PER_PROCESS;
@@ -47,6 +49,8 @@ pub trait Environment: Send + Sync {
     fn prepare_directory(&self, name: &str, source: Option<&str>) -> PathBuf;
     /// Returns false if the process is known not to hold the lock of a state directory.
     fn may_hold_lock(&self) -> bool;
+    /// Completes once a planned restart of `node` would find a recipient for its record, if it `has_record`.
+    fn prepare_restart(&self, node: &Node, has_record: bool) -> BoxFuture<()>;
     fn exit_process(&self);
 }
 
@@ -99,8 +103,8 @@ pub async fn run_node(
     create_builder: impl Fn() -> NodeBuilder,
     environment: Arc<dyn Environment>,
 ) {
-    let (shutdown_time, started) = (plan.find_shutdown_time(name), Arc::new(SetOnce::new()));
-    let delay = shutdown_time.map_or(Duration::MAX, |time| time.saturating_sub(environment.elapsed()));
+    let (shutdown, started) = (plan.find_shutdown(name), Arc::new(SetOnce::new()));
+    let delay = shutdown.map_or(Duration::MAX, |(time, _)| time.saturating_sub(environment.elapsed()));
     let mut node = None;
     let serve = async {
         let application = start_application(plan, name, create_builder, environment.clone(), &started).await;
@@ -109,7 +113,14 @@ pub async fn run_node(
     };
     _ = tokio::time::timeout(delay, serve).await;
     if let Some(node) = node {
-        node.shutdown().await;
+        if let Some((_, FaultKind::Restart { has_record })) = shutdown {
+            environment.prepare_restart(&node, has_record).await;
+            let report = node.shutdown_for_restart(GRACE_PERIOD).await;
+            let outcome = if report.interrupted.incoming_call_count > 0 { "with calls" } else { "in time" };
+            environment.record_observation(Observation::Counter(format!("planned restarts: stopped {outcome}"), 1));
+        } else {
+            node.shutdown().await;
+        }
         tokio::time::sleep(EXIT_DELAY).await;
     }
     environment.exit_process();

@@ -105,11 +105,13 @@ pub enum FaultKind {
     PowerLoss,
     /// The process shuts down, which it may not have finished when its successor starts.
     Shutdown,
+    /// Like `Shutdown`, for a planned restart. With a record, the port stays open.
+    Restart { has_record: bool },
 }
 
 impl FaultKind {
     pub fn restarts_process(self) -> bool {
-        matches!(self, Self::Kill | Self::PowerLoss | Self::Shutdown)
+        matches!(self, Self::Kill | Self::PowerLoss | Self::Shutdown | Self::Restart { .. })
     }
 }
 
@@ -234,7 +236,7 @@ impl Plan {
                 FaultKind::PowerLoss => {
                     (vec![Action::Kill, Action::DiscardUnsyncedWrites], Action::Start { incarnation })
                 }
-                FaultKind::Shutdown => (Vec::new(), Action::Start { incarnation }),
+                FaultKind::Shutdown | FaultKind::Restart { .. } => (Vec::new(), Action::Start { incarnation }),
             };
             actions.extend(first_actions.into_iter().map(|action| (period.start, node, action)));
             actions.push((period.end, node, last_action));

@@ -10,7 +10,7 @@ use tercet_check::{Event, History, Options, ReferenceId, Verdict};
 
 use super::plan::{FaultKind, LOAD_START, Plan, Role, Scenario};
 use super::program::CLIENT_TIMEOUT;
-use super::restarts::{Eviction, check_evictions};
+use super::restarts::{Eviction, check_evictions, check_operations};
 use super::service::COMPUTE_DURATION;
 use super::stampede::check_stampede;
 use crate::Coverage;
@@ -97,7 +97,7 @@ impl Operation {
             || self.has_role(plan, &[Role::HungWorker, Role::GreedyWorker, Role::HeavyClient])
     }
 
-    fn has_failed(&self) -> bool {
+    pub(super) fn has_failed(&self) -> bool {
         // A restricted gift refuses `create`, and with it the calls on its pipelined result.
         let causes = ["revoked", "giftexpired", "lifetime", "onwardgiftforbidden", "notgranted", "pipelinefailed"];
         let is_restriction = |error: &str| causes.iter().any(|cause| error.to_lowercase().contains(cause));
@@ -144,6 +144,10 @@ impl Recording {
             Scenario::Restarts => {
                 review.add_count("evictions".to_owned(), evictions.len() as u64);
                 review.failures.extend(check_evictions(&evictions, &self.histories));
+                if plan.restarts.is_faultless {
+                    review.add_count("operations that no restart may fail".to_owned(), operations.len() as u64);
+                    review.failures.extend(check_operations(&operations));
+                }
                 // Its programs break references on purpose, and check the others themselves.
                 operations.clear();
             }

@@ -8,6 +8,7 @@ use tercet::{Grant, ReferenceState, Revoker};
 use tercet_check::{Event, GiftId};
 use tokio::time::sleep;
 
+use super::RestartPlan;
 use crate::content::KIB;
 use crate::workload::Application;
 use crate::workload::holder::{GiftKind, Holder};
@@ -52,7 +53,8 @@ impl Pool {
 pub async fn run_holder(application: Arc<Application>) {
     let Application { plan, environment, pool, .. } = &*application;
     application.sleep_until(LOAD_START / 2).await;
-    let max_gap = Duration::from_millis(application.random().choose_item([300, 1000]));
+    let max_gaps_ms = if plan.restarts.is_faultless { [30, 300] } else { [300, 1000] };
+    let max_gap = Duration::from_millis(application.random().choose_item(max_gaps_ms));
     while environment.elapsed() < plan.load_end {
         match pool.choose_holder(&application) {
             Some(holder) if application.random().draw_bool(0.93) => {
@@ -105,6 +107,9 @@ fn run_step(holder: &Arc<Holder>) {
     if holder.get_state() == ReferenceState::Restoring {
         application.count_event("steps on restoring references");
     }
+    if application.plan.restarts.is_faultless {
+        return super::faultless::run_step(holder);
+    }
     let mut random = application.random();
     let (choice, delay) = (random.draw_integer(0..=99), random.draw_delay(Duration::from_secs(2)));
     let length = if random.draw_bool(0.02) { 100 * KIB } else { random.choose_item([16, 16, 600, 3 * KIB]) };
@@ -136,7 +141,7 @@ fn run_step(holder: &Arc<Holder>) {
 }
 
 /// The gift is made at once if the recipient is connected, so that it races with the reference's earlier steps.
-fn pass_gift(holder: &Arc<Holder>) {
+pub(super) fn pass_gift(holder: &Arc<Holder>) {
     let (application, holder) = (holder.application.clone(), holder.clone());
     let roles =
         if application.plan.restarts.has_holding_hosts { &[Role::Worker, Role::Shard][..] } else { &[Role::Worker] };
@@ -147,7 +152,12 @@ fn pass_gift(holder: &Arc<Holder>) {
     // A step of the wall clock changes the lifetime of a restored grant.
     let has_lifetimes = !application.plan.restarts.has_clock_steps();
     let choice = application.random().draw_integer(0..=19);
+    let RestartPlan { is_faultless, lacks_records, has_planned_restarts, .. } = application.plan.restarts;
     let kind = match choice {
+        // Only a successor with the record accepts a certificate that outlasts the suspension.
+        10 | 12..16 if is_faultless && lacks_records => GiftKind::Plain,
+        12..16 if has_planned_restarts => GiftKind::Lazy,
+        16 if has_planned_restarts && recipient != application.index => GiftKind::Certificate,
         0..8 => GiftKind::Revocable,
         8 if has_lifetimes => GiftKind::Restricted(Grant::new().lifetime(Duration::from_secs(4))),
         9 => GiftKind::Restricted(Grant::new().no_onward_gifts()),

@@ -12,6 +12,7 @@ use tercet_proto::Features;
 use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
+use super::faultless::MAX_WORK_DURATION;
 use super::plan::Directory;
 use crate::random::Random;
 use crate::workload::plan::{Plan, Role, to_key};
@@ -78,7 +79,8 @@ async fn run_loader(
     key: ObjectKey,
 ) -> Result<Option<ServiceRef>, String> {
     let application = application.wait().await.upgrade().ok_or("the process has ended")?;
-    let delay = application.random().draw_delay(Duration::from_millis(500));
+    let max_delay = if application.plan.restarts.is_faultless { MAX_WORK_DURATION } else { Duration::from_millis(500) };
+    let delay = application.random().draw_delay(max_delay);
     sleep(delay).await;
     application.count_event("objects loaded");
     let mut random = application.random();

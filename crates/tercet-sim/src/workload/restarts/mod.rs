@@ -1,11 +1,13 @@
 //! The scenario in which the hosts of persistent objects restart every few seconds.
 
+mod faultless;
 mod holder;
 mod host;
 mod plan;
 
 use std::sync::Arc;
 
+pub use self::faultless::check_operations;
 pub use self::holder::{Pool, revoke_gift};
 pub use self::host::{Eviction, check_evictions, start_node, to_object_key};
 pub use self::plan::{DiskSettings, RestartPlan};

@@ -13,12 +13,22 @@ use crate::workload::plan::{Fault, FaultKind, LOAD_START, Plan, Role};
 const FIRST_WALL_TIME: Duration = Duration::from_secs(1_800_000_000);
 /// The longest fault of a benign run. Consecutive ones stay far below the lease.
 const MAX_SHORT_FAULT: Duration = Duration::from_secs(4);
+/// In a faultless run, a process has started by this time after its predecessor's restart has begun.
+const MIN_PROCESS_LIFETIME: Duration = Duration::from_millis(1200);
 
 /// The default has none of these faults.
 #[derive(Clone, Debug, Default)]
 pub struct RestartPlan {
     /// Nothing may break a reference to a persistent object, except its program or its giver's.
     pub is_benign: bool,
+    /// Most of the hosts' faults are planned restarts, and the next fault often hits one of their steps.
+    pub has_planned_restarts: bool,
+    /// Those are the only faults, so nothing may fail.
+    pub is_faultless: bool,
+    /// Some planned restart passes no record.
+    pub lacks_records: bool,
+    /// The machine offers a handover record to every later process.
+    pub repeats_records: bool,
     pub has_evictions: bool,
     pub has_loader_errors: bool,
     /// Hosts also receive, give and revoke references, to their own objects too.
@@ -65,6 +75,10 @@ impl RestartPlan {
         process.incarnation.checked_sub(1).map_or(Directory::Original, |index| self.directories[index as usize])
     }
 
+    fn draw_planned_restart(&self, random: &mut Random) -> FaultKind {
+        FaultKind::Restart { has_record: !self.lacks_records || random.draw_bool(0.5) }
+    }
+
     pub fn draw_config(&self, random: &mut Random) -> Config {
         let subset = Features::from_bits_truncate(random.draw_integer(0..=u32::MAX as usize) as u32);
         let is_masked = self.has_mixed_features && random.draw_bool(0.3);
@@ -81,16 +95,23 @@ impl RestartPlan {
 }
 
 impl Plan {
-    /// A third of the seeds are benign. The others each enable a random subset of the further faults.
+    /// A third of the seeds are benign. The others each enable a random subset of the further faults. The odd
+    /// ones have planned restarts, and half of those that are benign have nothing else.
     pub(in crate::workload) fn add_restarts(&mut self, random: &mut Random) {
-        let is_benign = random.draw_bool(1.0 / 3.0);
+        let (is_benign, has_planned_restarts) = (random.draw_bool(1.0 / 3.0), self.seed % 2 == 1);
+        let [is_faultless, lacks_records, repeats_records] = [0.5, 0.4, 0.3].map(|probability| has_planned_restarts && random.draw_bool(probability));
+        let is_faultless = is_faultless && is_benign;
         let [has_evictions, has_loader_errors, has_mixed_features, has_disk_errors, has_low_limits] =
             std::array::from_fn(|_| !is_benign && random.draw_bool(0.3));
         let [has_clock_steps, has_other_directories, has_long_faults, has_holding_hosts] =
             std::array::from_fn(|_| !is_benign && random.draw_bool(0.4));
-        let max_latency = Duration::from_millis(random.choose_item([2, 20, 500]));
+        let max_latency = Duration::from_millis(if is_faultless { 2 } else { random.choose_item([2, 20, 500]) });
         self.restarts = RestartPlan {
             is_benign,
+            has_planned_restarts,
+            is_faultless,
+            lacks_records,
+            repeats_records,
             has_evictions,
             has_loader_errors,
             has_holding_hosts,
@@ -110,7 +131,22 @@ impl Plan {
             time += Duration::from_millis(random.draw_integer(100..=5000) as u64);
         }
         for node in 0..self.nodes.len() {
-            self.add_node_faults(node, has_other_directories, has_long_faults, random);
+            match self.nodes[node].role {
+                Role::Shard if is_faultless => self.add_planned_restarts(node, random),
+                _ if is_faultless => {}
+                _ => self.add_node_faults(node, has_other_directories, has_long_faults, random),
+            }
+        }
+    }
+
+    fn add_planned_restarts(&mut self, node: usize, random: &mut Random) {
+        let mut end = LOAD_START;
+        while let start = end + random.draw_duration(MIN_PROCESS_LIFETIME..=3 * MIN_PROCESS_LIFETIME)
+            && start < self.load_end
+        {
+            end = start + random.draw_duration(Duration::from_millis(1)..=MIN_PROCESS_LIFETIME);
+            self.faults.push(Fault { node, kind: self.restarts.draw_planned_restart(random), period: start..end });
+            self.restarts.directories.push(Directory::Original);
         }
     }
 
@@ -131,6 +167,9 @@ impl Plan {
                 return;
             }
             let kind = match is_host {
+                true if self.restarts.has_planned_restarts && random.draw_bool(0.6) => {
+ self.restarts.draw_planned_restart(random)
+ }
                 true => {
                     random.choose_item([Kill, Kill, Kill, PowerLoss, PowerLoss, Shutdown, Shutdown, Pause, Isolation])
                 }
@@ -138,6 +177,9 @@ impl Plan {
             };
             let min_duration = Duration::from_millis(if is_host { 2 } else { 200 });
             end = start + random.draw_duration(min_duration..=MAX_SHORT_FAULT);
+            if matches!(kind, Restart { .. }) && random.draw_bool(0.6) {
+                end = start + random.draw_duration(Duration::from_millis(1)..=Duration::from_millis(100));
+            }
             if has_long_faults && random.draw_bool(0.04) {
                 end += Duration::from_secs(random.draw_integer(20..=90) as u64);
             }
@@ -152,10 +194,10 @@ impl Plan {
         }
     }
 
-    /// Returns the time at which `process` is to shut down.
-    pub(in crate::workload) fn find_shutdown_time(&self, process: NodeName) -> Option<Duration> {
+    /// Returns when and how `process` is to stop by itself.
+    pub(crate) fn find_shutdown(&self, process: NodeName) -> Option<(Duration, FaultKind)> {
         let (end, _) = self.find_restart(process)?;
-        (end.kind == FaultKind::Shutdown).then_some(end.period.start)
+        matches!(end.kind, FaultKind::Shutdown | FaultKind::Restart { .. }).then_some((end.period.start, end.kind))
     }
 
     /// Returns the fault that ends `process`, and its successor.
