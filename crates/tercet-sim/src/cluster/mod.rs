@@ -34,7 +34,7 @@ use tokio::time::{Instant, sleep_until};
 use self::network::Network;
 use self::process::Process;
 pub use self::testbed::Testbed;
-use crate::workload::{Action, Environment, Plan, Recording, run_node};
+use crate::workload::{Action, Environment, Observation, Plan, Recording, run_node};
 
 /// Runs `plan` in a simulated cluster.
 pub fn simulate_plan(plan: &Arc<Plan>) -> Recording {

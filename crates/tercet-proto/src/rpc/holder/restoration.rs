@@ -62,6 +62,8 @@ pub(in crate::rpc) struct RestoreToken {
     /// It expires with the token.
     pub credential: Arc<HostCredential>,
     pub bytes: Box<[u8]>,
+    /// When a host's loader first failed for it.
+    pub first_failure: Option<Time>,
 }
 
 #[derive(Default)]

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::state_file::{Contents, Record};
+use super::{HandoverRecord, Origin, StoredState, TokenClaims, set_file_identity};
 use crate::rpc::certificate::Claims;
 use crate::rpc::ids::{Fence, Serial};
-use super::{HandoverRecord, Origin, StoredState, TokenClaims, set_file_identity};
 use crate::wire::Wire;
 use crate::{Config, Endpoint, Entropy, NodeKey, ObjectId, Time};
 

@@ -469,3 +469,33 @@ fn follow_a_name_to_the_successor_of_a_planned_stop_whose_address_is_silent() {
     cluster.run_for(SECOND * 2 / 3);
     assert_eq!(cluster.endpoints[CALLEE].statistics().counters.handshakes_completed, 1);
 }
+
+#[test]
+fn refuse_an_inherited_gift_behind_a_revoker_of_an_earlier_release() {
+    let earlier = Config { masked_features: Features::RESTORATION | Features::PLANNED_RESTARTS, ..Config::default() };
+    let (mut cluster, reference) = Cluster::with_configs([earlier, Config::default(), Config::default()]);
+    let revokers = vec![cluster.endpoints[CALLER].create_revoker()];
+    let gift = cluster.give_reference(&Gift { revokers, ..reference.into() });
+    let recipient = cluster.endpoints[CALLEE].0.tables.node.id;
+    let Poll::Ready(Ok(certificate)) = cluster.endpoints[CALLEE].issue_certificate(&gift.into(), recipient) else {
+        panic!("`gift` is not confirmed")
+    };
+    cluster.hand_over();
+    assert_eq!(cluster.redeem_certificate(&certificate), Err(ReferenceError::HostRestarted));
+}
+
+#[test]
+fn start_no_call_of_an_inherited_certificate_after_its_start_window() {
+    let (mut cluster, reference) = create_cluster();
+    let certificate = cluster.sign_gift(&reference.into());
+    cluster.hand_over();
+    let gift = cluster.endpoints[CALLEE].redeem(certificate);
+    cluster.endpoints[CALLEE].reference(gift).start_call(OutgoingCall::default()).unwrap();
+    cluster.run_for(MILLISECOND);
+    cluster.isolated = Some(CALLEE);
+    cluster.run_for(Config::default().handoff_timeout / 2);
+    assert_eq!(cluster.finish_loads(), 2);
+    assert!(cluster.take_request(HOST).is_none());
+    cluster.isolated = None;
+    cluster.run_until(|network| !network.requests[HOST].is_empty());
+}

@@ -376,3 +376,40 @@ fn fail_an_unsent_gift_behind_a_call_that_the_predecessor_has_dropped() {
     let later = cluster.give_reference(&reference.into());
     assert_eq!(cluster.get_state(CALLEE, later), ReferenceState::Healthy);
 }
+
+#[test]
+fn repeat_a_restoration_whose_load_fails_until_its_token_expires() {
+    let (config, error) = (
+        Config { restore_token_lifetime: 100 * SECOND, ..Config::default() },
+        ReferenceError::LoadFailed("full".into()),
+    );
+    for (outage, max_load_count) in [(SECOND / 20, 1), (20 * SECOND, 14), (100 * SECOND, 36)] {
+        let (mut cluster, reference) = Cluster::new(&config);
+        cluster.restart_host(&config);
+        cluster.endpoints[CALLER]
+            .0
+            .tables
+            .outbox
+            .broadcast(|| crate::rpc::partition::HolderMessage::ProbeHost(NodeKey::from_bytes([HOST as u8; 32]).id()));
+        cluster.run_until(Cluster::has_restore_request);
+        let (end, mut load_count) = (cluster.now + outage, 0);
+        cluster.start_call(reference, OutgoingCall::default());
+        while cluster.now < end {
+            for event in std::mem::take(&mut cluster.events[HOST]) {
+                if let Event::RestoreRequested(request) = event {
+                    cluster.endpoints[HOST].finish_restoration(*request, Err(error.clone()));
+                    load_count += 1;
+                }
+            }
+            cluster.run_for(SECOND / 20);
+        }
+        assert!((1..=max_load_count).contains(&load_count), "{load_count} loads in {outage:?}");
+        if outage == config.restore_token_lifetime {
+            assert_eq!(cluster.get_state(CALLER, reference), ReferenceState::Broken(error.clone()));
+            continue;
+        }
+        assert_eq!(cluster.get_state(CALLER, reference), ReferenceState::Restoring);
+        assert!(cluster.run_until(Cluster::has_restore_request) < 7 * SECOND);
+        assert_eq!((cluster.finish_loads(), cluster.answer_requests(HOST).len()), (1, 1));
+    }
+}

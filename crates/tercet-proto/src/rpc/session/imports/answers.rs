@@ -42,6 +42,12 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
         }
         ImportFrame::Break { reference, error, first_unstarted } => {
             let id = *imports.entries.get(&reference)?;
+            if matches!(error, ReferenceError::LoadFailed(_))
+                && restoration::repeat_restoration(context, id, &error).is_some()
+            {
+                return Some(());
+            }
+            let tables = &*context.tables;
             let is_truncation = tables.references[id].is_confirmed()
                 && matches!(
                     error,

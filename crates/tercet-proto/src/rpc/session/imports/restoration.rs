@@ -9,13 +9,15 @@ use crate::rpc::holder::{HostCredential, HostGeneration, Origin, RETRY_INTERVAL,
 use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::partition::{ImportMessage, Phase, Task};
 use crate::rpc::persistence::MAX_TOKEN_BYTES;
-use crate::timers::{PROBE_INTERVAL, scale};
+use crate::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL, scale};
 use crate::wire::Wire;
 use crate::{Address, ReferenceError, ReferenceId, SessionError, Time};
 
 /// After this silence, a call first waits for a round trip, since its host may have restarted
 /// (`journal/decisions/handoffs/persistence.md`). A host that has calls is never silent for as long.
 const MAX_TRUSTED_SILENCE: Duration = scale(PROBE_INTERVAL, 2, 1);
+/// The wait after a failed load doubles up to this.
+const MAX_LOAD_INTERVAL: Duration = scale(PROBE_INTERVAL, 5, 1);
 
 /// Without an address, the host cannot be dialled again.
 pub(super) fn store_credential(context: &mut Context, frame: CredentialFrame) -> Option<()> {
@@ -40,7 +42,7 @@ pub(super) fn store_credential(context: &mut Context, frame: CredentialFrame) ->
 pub(super) fn store_token(context: &mut Context, number: ReferenceNumber, token: &[u8]) -> Option<()> {
     let credential = context.peer.get_credential().filter(|_| token.len() <= MAX_TOKEN_BYTES)?.clone();
     let reference = &mut context.tables.references[*context.imports.entries.get(&number)?];
-    reference.token = Some(RestoreToken { credential, bytes: token.into() });
+    reference.token = Some(RestoreToken { credential, bytes: token.into(), first_failure: None });
     Some(())
 }
 
@@ -49,6 +51,21 @@ pub(super) fn finish_restoration(context: &mut Context, id: ReferenceId) {
     let incarnation = context.peer.info().map(|info| info.incarnation);
     context.tables.references[id].token.take_if(|token| Some(token.credential.incarnation) != incarnation);
     context.tables.set_restoring(id, false);
+}
+
+/// Presents a token again later, because the host's loader has failed with `error`, which may be transient. Returns `None`
+/// if the token expires first.
+#[cold]
+pub(super) fn repeat_restoration(context: &mut Context, id: ReferenceId, error: &ReferenceError) -> Option<()> {
+    let (now, reference) = (context.now(), &mut context.tables.references[id]);
+    let is_loading = reference.is_restorable() && reference.import.is_unconfirmed;
+    let RestoreToken { credential, first_failure, .. } = reference.token.as_mut().filter(|_| is_loading)?;
+    let delay =
+        context.link.add_jitter((now - *first_failure.get_or_insert(now)).clamp(INITIAL_TIMEOUT, MAX_LOAD_INTERVAL));
+    let credential = Some(credential.clone()).filter(|credential| now + delay < credential.expiry)?;
+    clear_target(context, id);
+    context.tables.open_restoration(&credential, error, context.peer.quota(), delay).references.push(id);
+    Some(())
 }
 
 /// Returns whether the calls of a reference with a token wait for a sign of its host, and asks for one. A call that is not
