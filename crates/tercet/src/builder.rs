@@ -194,7 +194,7 @@ impl NodeBuilder {
     ///
     /// It runs when a holder restores a reference, possibly before [`start`](Self::start) has returned, and for
     /// [`Node::load_persistent`]. It never runs while the key has an instance. An error, a panic or a wait beyond
-    /// [`Config::call_timeout`] breaks the waiting references, whose holders see the message, so retry transient errors.
+    /// [`Config::call_timeout`] leaves the waiting references `Restoring`: their holders try again, until their tokens expire.
     pub fn object_loader<F, R, E>(self, load: impl Fn(Node, ObjectKey) -> F + Send + Sync + 'static) -> Self
     where
         F: Future<Output = Result<Option<R>, E>> + Send + 'static,

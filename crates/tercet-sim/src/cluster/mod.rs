@@ -69,7 +69,10 @@ async fn run_actions(plan: &Arc<Plan>) -> Recording {
                     recording.observations.extend(observations);
                 }
             }
-            Action::DiscardUnsyncedWrites => network.lock().lose_power(node),
+            Action::DiscardUnsyncedWrites => {
+                let stored_port = network.lock().lose_power(node);
+                drop(stored_port);
+            }
             Action::Pause(duration) => processes[node].iter().for_each(|process| process.pause(duration)),
             Action::Isolate(duration) => network.lock().isolate_machine(node, duration),
             Action::Resume => {}

@@ -116,10 +116,13 @@ impl Network {
         record.filter(|(path, _)| path == directory).map(|(_, bytes)| bytes)
     }
 
-    pub fn lose_power(&mut self, node: usize) {
+    /// Returns the stored port. Dropping its connections needs the network's lock.
+    #[must_use]
+    pub fn lose_power(&mut self, node: usize) -> Option<Arc<Mutex<Port>>> {
         let machine = &mut self.machines[node];
-        (machine.stored_port, machine.stored_record) = (None, None);
         machine.disk.lock().lose_power();
+        machine.stored_record = None;
+        machine.stored_port.take()
     }
 
     pub fn get_disk(&self, node: usize) -> Arc<Mutex<Disk>> {

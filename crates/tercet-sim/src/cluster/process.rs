@@ -2,20 +2,20 @@
 
 use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::os::fd::OwnedFd;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use std::{fmt, io};
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use tercet::{Config, Node};
 use tercet::platform::{BoxFuture, Platform, Sockets, StateDirectory, StreamSocket};
+use tercet::{Config, Node};
 use tercet_check::{Event, History, NodeName};
 use tercet_proto::Entropy;
 use tokio::time::{Instant, sleep_until};

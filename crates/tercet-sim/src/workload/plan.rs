@@ -106,7 +106,9 @@ pub enum FaultKind {
     /// The process shuts down, which it may not have finished when its successor starts.
     Shutdown,
     /// Like `Shutdown`, for a planned restart. With a record, the port stays open.
-    Restart { has_record: bool },
+    Restart {
+        has_record: bool,
+    },
 }
 
 impl FaultKind {

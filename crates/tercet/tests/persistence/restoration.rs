@@ -193,7 +193,7 @@ async fn restored_gift_keeps_its_grant() {
 }
 
 #[tokio::test]
-async fn holders_share_one_load_and_learn_why_another_fails() {
+async fn holders_share_one_load_and_outlast_the_failure_of_another() {
     let mut host = Host::start("").await;
     let (node, counter) = host.open_counter(1).await;
     let gifts = join_all((0..20).map(|_| give_counter(&counter))).await;
@@ -207,9 +207,15 @@ async fn holders_share_one_load_and_learn_why_another_fails() {
     host.resume().await;
     assert_eq!(join_all(gifts.iter().map(|(_, gift)| read_after_restart(gift))).await, vec![Ok(0); 20]);
     assert_eq!(read_after_restart(&deleted).await, Err(ReferenceError::ObjectNotFound));
-    let error = read_after_restart(&unreadable).await.unwrap_err();
-    assert!(matches!(&error, ReferenceError::LoadFailed(cause) if cause.contains("directory")), "{error}");
-    assert_eq!(host.connect(&node).await.count_loads().await, Ok(3));
+    let store = host.connect(&node).await;
+    // One load for each of the three objects, and a second one for the unreadable one.
+    while store.count_loads().await.unwrap() < 4 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(unreadable.state(), ReferenceState::Restoring);
+    std::fs::remove_dir(host.get_path("3")).unwrap();
+    std::fs::copy(host.get_path("1"), host.get_path("3")).unwrap();
+    assert_eq!(read_after_restart(&unreadable).await, Ok(0));
 }
 
 #[tokio::test]

@@ -99,7 +99,8 @@ impl Plan {
     /// ones have planned restarts, and half of those that are benign have nothing else.
     pub(in crate::workload) fn add_restarts(&mut self, random: &mut Random) {
         let (is_benign, has_planned_restarts) = (random.draw_bool(1.0 / 3.0), self.seed % 2 == 1);
-        let [is_faultless, lacks_records, repeats_records] = [0.5, 0.4, 0.3].map(|probability| has_planned_restarts && random.draw_bool(probability));
+        let [is_faultless, lacks_records, repeats_records] =
+            [0.5, 0.4, 0.3].map(|probability| has_planned_restarts && random.draw_bool(probability));
         let is_faultless = is_faultless && is_benign;
         let [has_evictions, has_loader_errors, has_mixed_features, has_disk_errors, has_low_limits] =
             std::array::from_fn(|_| !is_benign && random.draw_bool(0.3));
@@ -168,8 +169,8 @@ impl Plan {
             }
             let kind = match is_host {
                 true if self.restarts.has_planned_restarts && random.draw_bool(0.6) => {
- self.restarts.draw_planned_restart(random)
- }
+                    self.restarts.draw_planned_restart(random)
+                }
                 true => {
                     random.choose_item([Kill, Kill, Kill, PowerLoss, PowerLoss, Shutdown, Shutdown, Pause, Isolation])
                 }
