@@ -44,10 +44,6 @@ impl Disk {
         });
     }
 
-    pub fn is_locked(&self, path: &Path) -> bool {
-        self.directories.get(path).is_some_and(|directory| directory.owner.is_some())
-    }
-
     pub fn is_locked_by(&self, process: NodeName) -> bool {
         self.directories.values().any(|directory| directory.owner == Some(process))
     }

@@ -95,10 +95,9 @@ impl Network {
             port.datagrams[sender % socket_count].insert(arrival_time, (to_address(*sender), bytes.clone()));
         }
         drop(port);
-        // Only a process with the record's directory stops a later one from taking it.
+        // This process would refuse the record's certificates, so no later one may accept them.
         let machine = &mut self.machines[node];
-        machine.stored_record.take_if(|(path, _)| !machine.disk.lock().is_locked(path));
-        machine.port = Arc::downgrade(&shared_port);
+        (machine.port, machine.stored_record) = (Arc::downgrade(&shared_port), None);
         shared_port
     }
 
@@ -111,9 +110,7 @@ impl Network {
     }
 
     pub fn take_handover(&mut self, node: usize, directory: &Path) -> Option<Vec<u8>> {
-        let stored = &mut self.machines[node].stored_record;
-        let record = if self.restarts.repeats_records { stored.clone() } else { stored.take() };
-        record.filter(|(path, _)| path == directory).map(|(_, bytes)| bytes)
+        self.machines[node].stored_record.take().filter(|(path, _)| path == directory).map(|(_, bytes)| bytes)
     }
 
     /// Returns the stored port. Dropping its connections needs the network's lock.

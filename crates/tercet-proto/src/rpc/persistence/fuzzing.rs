@@ -52,7 +52,7 @@ pub fn open_handover(bytes: &[u8]) {
             let claims = Claims {
                 object: ObjectId { host, incarnation: issuer.incarnation, number: export.object_number },
                 issuer: issuer.session,
-                reference: export.number,
+                reference: export.number.into(),
                 recipient: host,
                 serial: Serial(serial),
                 fence: Fence { end: export.fences.finished_end, is_conditional: true },

@@ -27,8 +27,6 @@ pub struct RestartPlan {
     pub is_faultless: bool,
     /// Some planned restart passes no record.
     pub lacks_records: bool,
-    /// The machine offers a handover record to every later process.
-    pub repeats_records: bool,
     pub has_evictions: bool,
     pub has_loader_errors: bool,
     /// Hosts also receive, give and revoke references, to their own objects too.
@@ -99,8 +97,8 @@ impl Plan {
     /// ones have planned restarts, and half of those that are benign have nothing else.
     pub(in crate::workload) fn add_restarts(&mut self, random: &mut Random) {
         let (is_benign, has_planned_restarts) = (random.draw_bool(1.0 / 3.0), self.seed % 2 == 1);
-        let [is_faultless, lacks_records, repeats_records] =
-            [0.5, 0.4, 0.3].map(|probability| has_planned_restarts && random.draw_bool(probability));
+        let [is_faultless, lacks_records] =
+            [0.5, 0.4].map(|probability| has_planned_restarts && random.draw_bool(probability));
         let is_faultless = is_faultless && is_benign;
         let [has_evictions, has_loader_errors, has_mixed_features, has_disk_errors, has_low_limits] =
             std::array::from_fn(|_| !is_benign && random.draw_bool(0.3));
@@ -112,7 +110,6 @@ impl Plan {
             has_planned_restarts,
             is_faultless,
             lacks_records,
-            repeats_records,
             has_evictions,
             has_loader_errors,
             has_holding_hosts,
