@@ -115,6 +115,11 @@ impl CallList {
         Fence { end: self.next_position, is_conditional }
     }
 
+    /// Makes the next gift send a `Skip`, since a new export knows none of the earlier positions.
+    pub(super) fn record_new_export(&mut self) {
+        self.gap_end = self.next_position;
+    }
+
     /// Fails the gifts that require the call at `position`, of which the host's successor knows nothing.
     pub(super) fn record_lost_call(&mut self, position: Position, dependency_release: DependencyRelease) {
         let dependency_release = self.create_dependency_release(false).min(dependency_release);

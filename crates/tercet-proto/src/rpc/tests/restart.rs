@@ -499,3 +499,14 @@ fn start_no_call_of_an_inherited_certificate_after_its_start_window() {
     cluster.isolated = None;
     cluster.run_until(|network| !network.requests[HOST].is_empty());
 }
+
+#[test]
+fn confirm_a_gift_of_a_restored_reference_that_has_had_no_call_since() {
+    let (mut cluster, reference) = create_cluster();
+    cluster.start_call(reference, OutgoingCall::default());
+    cluster.answer_requests(HOST);
+    cluster.hand_over();
+    cluster.finish_loads();
+    let gift = cluster.give_reference(&reference.into());
+    assert_eq!(cluster.get_state(CALLEE, gift), ReferenceState::Healthy);
+}

@@ -131,6 +131,7 @@ impl Tables {
             list.record_lost_call(Position(0), DependencyRelease { last_fence: list.last_drop_fence });
         }
         list.blocker = None;
+        list.record_new_export();
         for id in ids {
             let call = &self.calls[id];
             self.references[reference].calls.record_lost_call(call.position, call.terms.get_dependency_release());
