@@ -94,8 +94,11 @@ impl NodeState {
         let Ok(index) = issuer.exports.binary_search_by_key(&claims.reference.get_number(), |export| export.number)
         else {
             // The gift of a promise continues with its giver's answer.
-            let is_promise = claims.names_promise();
-            return Err(if is_promise { ReferenceError::PipelineFailed } else { ReferenceError::HostRestarted });
+            let error =
+                if claims.names_promise() { ReferenceError::PipelineFailed } else { ReferenceError::HostRestarted };
+            let index =
+                issuer.broken_exports.binary_search_by_key(&claims.reference.get_number(), |export| export.number);
+            return Err(index.map_or(error, |index| issuer.broken_exports[index].error.clone()));
         };
         let export = &issuer.exports[index];
         if !claims.names_promise() && claims.object.number != export.object_number {

@@ -15,7 +15,7 @@ use crate::rpc::classes::StoredClasses;
 use crate::rpc::ids::{DependencyRelease, Fence, Position, ReferenceNumber};
 use crate::rpc::session::NumberSet;
 use crate::wire::{Malformed, Wire, wire_struct};
-use crate::{Grant, NodeId, RevokerId, SessionId, Time};
+use crate::{Grant, NodeId, ReferenceError, RevokerId, SessionId, Time};
 
 const PREFIX: &[u8] = b"tercet-handover";
 const VERSION: u8 = b'1';
@@ -139,19 +139,30 @@ pub(in crate::rpc) struct IssuerEntry {
     pub redeemed_serials: NumberSet,
     pub revoked_revokers: NumberSet,
     pub quota: QuotaPath,
-    /// By ascending `number`.
+    /// Both by ascending `number`.
     pub exports: Vec<ExportEntry>,
+    pub broken_exports: Vec<BrokenExport>,
 }
 
 wire_struct!(IssuerEntry {
     incarnation, session, giver, certificate_key, max_expiry, period, revoker_template, redeemed_serials,
     revoked_revokers, quota,
     exports <= MAX_ENTRY_COUNT,
+    broken_exports <= MAX_ENTRY_COUNT,
 }, has_sorted_exports);
 
 fn has_sorted_exports(issuer: &IssuerEntry) -> bool {
     issuer.exports.is_sorted_by(|earlier, later| earlier.number < later.number)
+        && issuer.broken_exports.is_sorted_by_key(|export| export.number)
 }
+
+/// Tells the recipients of a giver's reference why it has ended, as by a revocation.
+pub(in crate::rpc) struct BrokenExport {
+    pub number: ReferenceNumber,
+    pub error: ReferenceError,
+}
+
+wire_struct!(BrokenExport { number, error });
 
 /// A giver's reference to a persistent object.
 pub(in crate::rpc) struct ExportEntry {

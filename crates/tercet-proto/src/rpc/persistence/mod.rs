@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-pub(super) use self::handover::{ExportEntry, FenceBound, IssuerEntry, Origin};
+pub(super) use self::handover::{BrokenExport, ExportEntry, FenceBound, IssuerEntry, Origin};
 pub use self::handover::{HandoverError, HandoverRecord};
 pub use self::key::{ObjectKey, ObjectKeyError};
 pub(super) use self::log::RevokerName;

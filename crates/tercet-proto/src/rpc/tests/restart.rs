@@ -510,3 +510,18 @@ fn confirm_a_gift_of_a_restored_reference_that_has_had_no_call_since() {
     let gift = cluster.give_reference(&reference.into());
     assert_eq!(cluster.get_state(CALLEE, gift), ReferenceState::Healthy);
 }
+
+#[test]
+fn tell_a_recipient_that_its_givers_reference_was_revoked_before_the_restart() {
+    let (mut cluster, reference) = create_cluster();
+    let revoker = cluster.endpoints[CALLER].create_revoker();
+    let gift = cluster.give_reference(&Gift { revokers: vec![revoker], ..reference.into() });
+    let recipient = cluster.endpoints[CALLEE].0.tables.node.id;
+    let Poll::Ready(Ok(certificate)) = cluster.endpoints[CALLEE].issue_certificate(&gift.into(), recipient) else {
+        panic!("`gift` is not confirmed")
+    };
+    cluster.endpoints[CALLER].revoke(revoker);
+    cluster.run_for(MILLISECOND);
+    cluster.hand_over();
+    assert_eq!(cluster.redeem_certificate(&certificate), Err(ReferenceError::Revoked));
+}

@@ -8,7 +8,7 @@ use crate::rpc::frame::ImportFrame;
 use crate::rpc::ids::{ReferenceNumber, RevokerId};
 use crate::rpc::node::InheritedGift;
 use crate::rpc::partition::{Suspension, Tables};
-use crate::rpc::persistence::{ExportEntry, IssuerEntry};
+use crate::rpc::persistence::{BrokenExport, ExportEntry, IssuerEntry};
 use crate::rpc::session::export::{Export, Source};
 use crate::rpc::session::{Peer, RestoreRequest};
 use crate::{Event, Features, Phase, ReferenceError, Time};
@@ -81,6 +81,9 @@ impl Exports {
         let mut exports =
             Vec::from_iter(self.iter().filter_map(|(number, export)| create_export_entry(number, export, tables)));
         exports.sort_unstable_by_key(|export| export.number);
+        let find_error = |(number, export): (_, &Export)| Some(BrokenExport { number, error: export.error()?.clone() });
+        let mut broken_exports = Vec::from_iter(self.iter().filter_map(find_error));
+        broken_exports.sort_unstable_by_key(|export| export.number);
         Some(IssuerEntry {
             incarnation: tables.node.get_incarnation(),
             session: link.id(),
@@ -93,6 +96,7 @@ impl Exports {
             revoked_revokers: revoked_revokers.unwrap_or_default(),
             quota: issuer.quota.get_giver_path(peer.node_id),
             exports,
+            broken_exports,
         })
     }
 
