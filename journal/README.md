@@ -117,6 +117,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [streamed-byte](decisions/streams/streamed-byte.md) | The floor of a byte is one cipher pass and one copy through the kernel. |
 | [transfer-rounds](decisions/streams/transfer-rounds.md) | Both lost, and the paced scheduler stays. A window of bytes in flight cannot fill a link in both directions. A rate that is decided every 8 ms, with grants of 1 ms, halves the CPU time of a full 1 Gbit/s link, but yields to foreign queues and drops more behind short ones. Its long grants do not work under the existing controller. |
 | [transfer-scheduler](decisions/streams/transfer-scheduler.md) | A node paces its own link, and finishes the shortest transfer first. |
+| [write-through](decisions/streams/write-through.md) | A stream's task encrypts and writes its chunks itself, neither end wakes its driver for a record, and a receiver sleeps until a whole packet has arrived. One stream between idle threads moves 92% of its control instead of 65%, and four streams match theirs. |
 
 ### testing
 

@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use crate::config::KIB;
 use crate::crypto::TAG_BYTES;
 use crate::crypto::keys::PacketKey;
-use crate::packet::{Header, SealedHeader};
+use crate::packet::{ChannelId, Frame, Header, SealedHeader, Timestamp};
 use crate::wire::{Malformed, Wire};
 
 /// The most channel bytes in one [`Record`].
@@ -147,11 +147,29 @@ impl RecordReader {
         self.key.is_some() && self.packets.is_empty()
     }
 
+    /// Returns how many bytes of a session's packet have not arrived yet, or 0 before its length has.
+    pub fn count_missing_bytes(&self) -> usize {
+        let length = self.peek_length().ok().flatten().filter(|_| self.key.is_some());
+        length.map_or(0, |length| (PREFIX_BYTES + length).saturating_sub(self.buffer.len()))
+    }
+
     /// Frees the buffer unless it holds more than the start of a packet. Call it before a wait.
     pub fn shrink(&mut self) {
         if self.buffer.len() <= READ_AHEAD_BYTES {
             self.buffer = BytesMut::from(&self.buffer[..]);
         }
+    }
+
+    /// Returns the channel whose bytes are the only content of the decrypted packets, if there is one.
+    pub(crate) fn find_only_channel(&self) -> Option<ChannelId> {
+        let find_channel = |packet: &Result<_, _>| {
+            let Ok(ReceivedPacket::Plaintext(_, plaintext)) = packet else { return None };
+            let mut rest = &plaintext[..];
+            Timestamp::decode(&mut rest).ok()?;
+            let Ok(Frame::Data(segment)) = Frame::decode(&mut rest) else { return None };
+            (segment.length == rest.len()).then_some(segment.channel)
+        };
+        self.packets.iter().map(find_channel).reduce(|first, other| first.filter(|_| first == other))?
     }
 
     pub(crate) fn count_partial_bytes(&self) -> usize {

@@ -167,12 +167,18 @@ impl Shared {
 
     /// Applies a change to the endpoint, and wakes the driver to act on it. The output is dropped without the lock.
     pub(crate) fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
+        self.update_lazily(|state| (change(state), true))
+    }
+
+    /// Like [`Self::update`], for a `change` that also returns whether it needs the driver before that runs anyway.
+    #[inline]
+    pub(crate) fn update_lazily<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> (T, bool)) -> T {
         let (mut state, now) = self.lock_and_set_time();
-        state.notified_at.get_or_insert(now);
-        let output = change(&mut state);
+        let (output, needs_driver) = change(&mut state);
         if state.is_stopped {
             deliver_final_events(&WeakNode::for_stopped_partition(self), state);
-        } else {
+        } else if needs_driver {
+            state.notified_at.get_or_insert(now);
             drop(state);
             self.mailbox.notify();
         }
@@ -186,9 +192,23 @@ impl Shared {
         waker: &Waker,
         operation: impl FnOnce(&mut Endpoint) -> Poll<T>,
     ) -> Poll<T> {
+        self.update_stream(id, waker, |state| (operation(&mut state.endpoint), true))
+    }
+
+    /// Like [`Self::update_lazily`], and registers `waker` for the next event of stream `id`.
+    pub(crate) fn update_stream<T>(
+        self: &Arc<Self>,
+        id: StreamId,
+        waker: &Waker,
+        change: impl FnOnce(&mut State) -> (T, bool),
+    ) -> T {
         // Cloning and dropping a waker can run user code.
         let waker = waker.clone();
-        self.update(|state| (state.stream_wakers.insert(id, waker), operation(&mut state.endpoint))).1
+        let (_previous_waker, output) = self.update_lazily(|state| {
+            let (previous_waker, (output, needs_driver)) = (state.stream_wakers.insert(id, waker), change(state));
+            ((previous_waker, output), needs_driver)
+        });
+        output
     }
 
     pub(crate) fn close_stream(self: &Arc<Self>, id: StreamId) {

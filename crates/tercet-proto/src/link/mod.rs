@@ -267,6 +267,15 @@ impl Link {
         self.cipher.receive_keys.cached_key()
     }
 
+    pub fn has_due_ack(&self, now: Time) -> bool {
+        self.acks.is_due(now)
+    }
+
+    /// Whether it has incoming channels, and the latest bytes have arrived on a connection.
+    pub fn is_receiving_bulk(&self) -> bool {
+        self.acks.path == PathKind::Connection && self.receiver.has_streams()
+    }
+
     pub fn request_ack(&mut self) {
         let has_stream_data = self.sender.has_stream_data() && !self.avoids_connection();
         let activity = self.connection.activity_mut();

@@ -43,6 +43,13 @@ impl RecordSizer {
 }
 
 impl Link {
+    /// Returns the connection that carries `channel`, if that has enough unsent bytes for a large record.
+    pub fn find_bulk_connection(&self, channel: ChannelId) -> Option<ConnectionId> {
+        let is_bulk = self.sender.channel_backlog(channel).unsent >= MAX_RECORD_DATA_BYTES / 2;
+        let primary = self.connection.id().filter(|_| is_bulk && self.sends_bulk_on_connection())?;
+        Some(self.sender.find_carrier(channel).unwrap_or(primary))
+    }
+
     /// Returns the next packets of connection `id`, if that belongs to the link.
     pub(super) fn poll_record(&mut self, transport: &mut Transport, id: ConnectionId) -> Option<Record> {
         let carrier = self.connection.secondaries().contains(id).then_some(id);

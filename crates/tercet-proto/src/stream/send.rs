@@ -15,6 +15,7 @@ use crate::deficit::Deficit;
 use crate::link::Backlog;
 use crate::memory::Category;
 use crate::packet::ChannelId;
+use crate::record::MAX_RECORD_DATA_BYTES;
 use crate::traffic_class::ClassQueues;
 use crate::transfer::Direction::Outgoing;
 use crate::transfer::MAX_UNSCHEDULED_BYTES;
@@ -198,7 +199,7 @@ impl Senders {
     /// Sends a non-empty prefix of `chunk`.
     pub fn write(&mut self, context: &mut StreamContext, channel: ChannelId, chunk: &mut Bytes) -> Poll<()> {
         let capacity = ready!(self.poll_capacity(context, channel));
-        let length = chunk.len().min(capacity);
+        let length = chunk.len().min(capacity).min(MAX_RECORD_DATA_BYTES);
         // Thousands of other streams may check the node's free memory before the next batch.
         context.account.add(Category::SendStreams, length);
         self.channels.update(channel, |stream, _| {
@@ -260,8 +261,12 @@ impl Senders {
         context.report_usage(Outgoing, self.usage(), backlog);
     }
 
-    pub fn has_waiters(&self, context: &StreamContext) -> bool {
+    pub fn has_queued_writers(&self) -> bool {
         !(self.waiters.is_empty() && self.writable_payloads.is_empty())
+    }
+
+    pub fn has_waiters(&self, context: &StreamContext) -> bool {
+        self.has_queued_writers()
             || context.link.sender().is_some_and(|sender| sender.stream_backlog().unacknowledged > 0)
     }
 

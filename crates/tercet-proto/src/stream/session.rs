@@ -11,7 +11,8 @@ use super::channels::Channels;
 use super::lengths::DeclaredLengths;
 use super::{PayloadKind, StreamContext, StreamEvent, StreamFrame, StreamId, StreamTerms};
 use crate::packet::ChannelId;
-use crate::{ClassId, StreamError, Time, Timings};
+use crate::transfer::Direction::Incoming;
+use crate::{ClassId, ConnectionId, StreamError, Time, Timings};
 
 /// Each channel has an owner of type `T`. [`Self::advance`] must follow any batch of other operations.
 #[derive(smart_default::SmartDefault)]
@@ -150,11 +151,36 @@ impl<T: 'static> Streams<T> {
 
     /// Sends as much of `chunk` as the stream has capacity for.
     pub fn write(&mut self, context: &mut StreamContext, id: StreamId, chunk: &mut Bytes) {
-        let Some((channels, Send(channel))) = self.find(context, id) else { return };
-        while !chunk.is_empty() && channels.send.write(context, channel, chunk).is_ready() {
+        while !chunk.is_empty() && self.write_record(context, id, chunk).is_ready() {}
+    }
+
+    pub fn write_record(&mut self, context: &mut StreamContext, id: StreamId, chunk: &mut Bytes) -> Poll<()> {
+        let Some((channels, Send(channel))) = self.find(context, id) else { return Poll::Pending };
+        let result = channels.send.write(context, channel, chunk);
+        if result.is_ready() {
             channels.progress.record_progress(Send(channel), context.link.now());
         }
-        channels.clocks.record_wait(Send(channel), !chunk.is_empty(), context.link.now());
+        channels.clocks.record_wait(Send(channel), result.is_pending(), context.link.now());
+        result
+    }
+
+    pub fn find_write_through_connection(&mut self, context: &StreamContext, id: StreamId) -> Option<ConnectionId> {
+        let Some((channels, Send(channel))) = self.find(context, id) else { return None };
+        // A stream that writes through has no backlog, so it would never leave its room to the others.
+        context.link.get().filter(|_| !channels.send.has_queued_writers())?.find_bulk_connection(channel)
+    }
+
+    /// Whether no credit, acknowledgement or grant of another session waits for the incoming channels' bookkeeping.
+    pub fn can_defer_poll(&self, context: &mut StreamContext) -> bool {
+        self.channels.as_ref().is_some_and(|channels| !channels.recv.has_waiters())
+            && context.link.get().is_some_and(|link| link.is_receiving_bulk() && !link.has_due_ack(context.link.now()))
+            && !context.is_contended(Incoming)
+    }
+
+    pub fn is_incoming_stream(&self, link_channel: ChannelId) -> bool {
+        self.channels
+            .as_ref()
+            .is_some_and(|channels| channels.recv.is_arriving(link_channel) && !channels.recv.is_payload(link_channel))
     }
 
     pub fn finish(&mut self, context: &mut StreamContext, id: StreamId) {

@@ -4,7 +4,7 @@
 //! wait at a gate, in order, and after each quantum of bytes the runtime polls its sockets and runs its other tasks.
 //!
 //! Outgoing streams wait before they read their source, at a gate of their own. A chunk is then encrypted and written
-//! while it is in the CPU's cache, and a stream that waits holds no memory.
+//! while it is in the CPU's cache, if possible by the stream's own task, and a stream that waits holds no memory.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -106,6 +106,11 @@ impl Budget<'_> {
             }
         }
         (self.remaining_bytes, self.has_passed) = (QUANTUM_BYTES, true);
+    }
+
+    /// Lets the runtime poll its sockets and run its other tasks once.
+    pub async fn yield_now(&self) {
+        self.gate.yielded_tasks.yield_now().await;
     }
 
     pub fn record_operation(&mut self, byte_count: usize) {

@@ -1,36 +1,31 @@
 //! The task of one TCP connection. It encrypts and decrypts records without the node's lock.
 
-use std::cell::Cell;
-use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
-use std::time::Duration;
 
-use tercet_proto::{ConnectionId, Record, RecordReader, Time};
+use tercet_proto::{ConnectionId, Endpoint, Record, RecordReader, Time};
 use tokio::sync::Notify;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::bulk::{Budget, QUANTUM_BYTES};
+use super::bulk::QUANTUM_BYTES;
 use super::platform::StreamSocket;
-use super::unsent_limit::UnsentLimit;
+use super::read_threshold::{PROGRESS_INTERVAL, ReadThreshold};
+use super::record_writer::RecordWriter;
 use crate::shared::{Shared, State};
 
 /// Covers what streams write after one pass of their own gate.
 const UNGATED_WRITE_BYTES: usize = 3 * QUANTUM_BYTES;
-/// How often the endpoint learns of the bytes of an incomplete packet.
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
-
-thread_local! {
-    /// The buffer for encrypted records. A connection holds it only during a write, so an idle one has no buffer.
-    static RECORD_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
-}
 
 /// The driver's handle to a connection. Dropping it aborts the connection.
 pub(crate) struct ConnectionState {
     writable: Arc<Notify>,
+    /// Present while no task writes.
+    idle_writer: Option<Box<RecordWriter>>,
+    /// The connection's task has work, and waits for a stream's task to return the writer.
+    is_writer_awaited: bool,
     is_shutdown_requested: bool,
     _abort_guard: DropGuard,
 }
@@ -38,6 +33,25 @@ pub(crate) struct ConnectionState {
 impl ConnectionState {
     pub(super) fn wake_writer(&self) {
         self.writable.notify_one();
+    }
+
+    /// Lends the writer with the connection's next record, unless it is in use or the connection's task needs it.
+    pub(crate) fn poll_record(&mut self, endpoint: &mut Endpoint) -> Option<(Box<RecordWriter>, Record)> {
+        let writer = self.idle_writer.as_ref().filter(|_| !self.needs_task())?;
+        let record = endpoint.connection(writer.connection).poll_record()?;
+        self.idle_writer.take().zip(Some(record))
+    }
+
+    /// Returns whether it has woken the connection's task, which continues the writing.
+    pub(crate) fn return_writer(&mut self, writer: Box<RecordWriter>) -> bool {
+        self.idle_writer = Some(writer);
+        self.needs_task().then(|| self.wake_writer()).is_some()
+    }
+
+    fn needs_task(&self) -> bool {
+        self.is_writer_awaited
+            || self.is_shutdown_requested
+            || self.idle_writer.as_ref().is_some_and(|writer| !writer.is_flushed())
     }
 
     pub(super) fn request_shutdown(&mut self) {
@@ -59,7 +73,13 @@ impl Connection {
         let writable = Arc::new(Notify::new());
         let aborted = CancellationToken::new();
         let _abort_guard = aborted.clone().drop_guard();
-        let handle = ConnectionState { writable: writable.clone(), is_shutdown_requested: false, _abort_guard };
+        let handle = ConnectionState {
+            writable: writable.clone(),
+            idle_writer: None,
+            is_writer_awaited: false,
+            is_shutdown_requested: false,
+            _abort_guard,
+        };
         state.connections.insert(id, handle);
         Self { shared: shared.clone(), id, writable, aborted, is_read_closed: AtomicBool::new(false) }
     }
@@ -70,7 +90,7 @@ impl Connection {
         connect: impl Future<Output = io::Result<Box<dyn StreamSocket>>>,
         reader: RecordReader,
     ) {
-        let serve = async { self.serve(&*connect.await?, reader).await };
+        let serve = async { self.serve(&connect.await?.into(), reader).await };
         let Some(result) = self.aborted.run_until_cancelled(serve).await else { return };
         if let Err(error) = &result {
             self.shared
@@ -83,16 +103,16 @@ impl Connection {
         });
     }
 
-    async fn serve(&self, socket: &dyn StreamSocket, reader: RecordReader) -> io::Result<()> {
+    async fn serve(&self, socket: &Arc<dyn StreamSocket>, reader: RecordReader) -> io::Result<()> {
         self.shared.update(|state| state.endpoint.connection(self.id).handle_connected());
-        tokio::try_join!(self.read_records(socket, reader), self.write_records(socket)).map(drop)
+        tokio::try_join!(self.read_records(&**socket, reader), self.write_records(socket)).map(drop)
     }
 
     async fn read_records(&self, socket: &dyn StreamSocket, mut reader: RecordReader) -> io::Result<()> {
         let mut budget = self.shared.gates.connections.create_budget(0);
-        let mut reported_at = Time::ZERO;
+        let (mut reported_at, mut threshold) = (Time::ZERO, ReadThreshold::default());
         loop {
-            poll_fn(|context| socket.poll_readable(context)).await?;
+            threshold.wait_until_readable(socket, reader.count_missing_bytes()).await?;
             budget.acquire().await;
             match socket.try_read(reader.prepare_buffer()) {
                 Ok(0) => break,
@@ -122,45 +142,59 @@ impl Connection {
 
     /// Wakes a stream's reader after the driver, so that it runs next on this thread, whose cache has the bytes.
     fn deliver_records(&self, reader: &mut RecordReader) {
-        let waker = self.shared.update(|state| {
-            state.endpoint.connection(self.id).handle_records(reader);
-            state.endpoint.poll_ready_stream().and_then(|id| state.stream_wakers.remove(&id))
+        let waker = self.shared.update_lazily(|state| {
+            let needs_driver = state.endpoint.connection(self.id).handle_records(reader);
+            (state.endpoint.poll_ready_stream().and_then(|id| state.stream_wakers.remove(&id)), needs_driver)
         });
         waker.into_iter().for_each(Waker::wake);
     }
 
-    async fn write_records(&self, socket: &dyn StreamSocket) -> io::Result<()> {
+    async fn write_records(&self, socket: &Arc<dyn StreamSocket>) -> io::Result<()> {
         let mut budget = self.shared.gates.connections.create_budget(UNGATED_WRITE_BYTES);
-        let mut unsent_limit = UnsentLimit::default();
-        while let Some(record) = self.wait_for_record(&mut budget).await {
-            let mut buffer = RECORD_BUFFER.take();
-            let mut bytes = record.seal(&mut buffer);
-            budget.record_operation(bytes.len());
-            if let Some(byte_count) = unsent_limit.record_write(self.shared.runtime.now(), bytes.len()) {
-                socket.set_unsent_limit(byte_count);
+        let mut own_writer = Some(RecordWriter::new(self.id, socket));
+        while !self.is_read_closed.load(Relaxed) {
+            budget.acquire().await;
+            match self.shared.update_lazily(|state| self.poll_write_step(state, own_writer.take())) {
+                WriteStep::Write(mut writer, record) => {
+                    if let Some(record) = record {
+                        budget.record_operation(writer.write_record(self.shared.runtime.now(), record));
+                    }
+                    writer.flush().await?;
+                    own_writer = Some(writer);
+                }
+                WriteStep::Wait => {
+                    budget.reset(UNGATED_WRITE_BYTES);
+                    self.writable.notified().await;
+                }
+                WriteStep::Shutdown => break,
             }
-            while !bytes.is_empty() {
-                bytes = &bytes[poll_fn(|context| socket.poll_write(context, bytes)).await?..];
-            }
-            RECORD_BUFFER.set(buffer);
         }
         socket.shutdown()
     }
 
-    /// Returns `None` when the write half must close.
-    async fn wait_for_record(&self, budget: &mut Budget<'_>) -> Option<Record> {
-        while !self.is_read_closed.load(Relaxed) {
-            budget.acquire().await;
-            let (record, is_shutdown_requested) = self.shared.update(|state| {
-                let is_shutdown_requested = state.connections.get(&self.id).is_none_or(|own| own.is_shutdown_requested);
-                (state.endpoint.connection(self.id).poll_record(), is_shutdown_requested)
-            });
-            if record.is_some() || is_shutdown_requested {
-                return record;
-            }
-            budget.reset(UNGATED_WRITE_BYTES);
-            self.writable.notified().await;
+    /// Also returns whether the driver must run.
+    fn poll_write_step(&self, state: &mut State, own_writer: Option<Box<RecordWriter>>) -> (WriteStep, bool) {
+        let Some(connection) = state.connections.get_mut(&self.id) else { return (WriteStep::Shutdown, true) };
+        let writer = own_writer.or_else(|| connection.idle_writer.take());
+        connection.is_writer_awaited = writer.is_none();
+        let Some(writer) = writer else { return (WriteStep::Wait, false) };
+        if !writer.is_flushed() {
+            return (WriteStep::Write(writer, None), false);
         }
-        None
+        match state.endpoint.connection(self.id).poll_record() {
+            Some(record) => (WriteStep::Write(writer, Some(record)), true),
+            None if connection.is_shutdown_requested => (WriteStep::Shutdown, true),
+            None => {
+                connection.idle_writer = Some(writer);
+                (WriteStep::Wait, false)
+            }
+        }
     }
+}
+
+enum WriteStep {
+    /// Without a record, it finishes the one that a stream's task has begun.
+    Write(Box<RecordWriter>, Option<Record>),
+    Wait,
+    Shutdown,
 }

@@ -45,9 +45,11 @@ impl Receiver {
             Some(Poll::Ready(())) => {
                 Err(StreamError::Aborted("the call of the handler that reads it was cancelled".into()))
             }
-            _ => ready!(node.shared().poll_stream(*id, context.waker(), |endpoint| match stays_open {
-                true => endpoint.stream(*id).read_without_closing(),
-                false => endpoint.stream(*id).read(),
+            _ => ready!(node.shared().update_stream(*id, context.waker(), |state| {
+                let mut stream = state.endpoint.stream(*id);
+                let result = if stays_open { stream.read_without_closing() } else { stream.read() };
+                let has_ended = matches!(result, Poll::Ready(Ok(None) | Err(_)));
+                (result, has_ended || !stream.can_defer_poll())
             })),
         };
         if stays_open && matches!(result, Ok(None)) {

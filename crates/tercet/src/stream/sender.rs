@@ -1,12 +1,11 @@
 //! The task that copies a source into an outgoing stream.
 
 use std::future::poll_fn;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Bytes;
-use tercet_proto::StreamId;
+use tercet_proto::{Record, StreamId};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::coop;
@@ -14,8 +13,11 @@ use tokio::task::coop;
 use super::relay::Relay;
 use super::{ByteStream, Origin, Source};
 use crate::StreamError;
-use crate::driver::{Budget, QUANTUM_BYTES};
-use crate::shared::Shared;
+use crate::driver::{Budget, QUANTUM_BYTES, RecordWriter};
+use crate::shared::{Shared, State};
+
+/// A source of smaller chunks, such as a log, is probably pending for longer than a turn of the runtime.
+const MIN_BULK_CHUNK_BYTES: usize = 64 * 1024;
 
 impl ByteStream {
     /// For the `tercet` command. Returns the same bytes, and a receiver of how their stream ends once it has been sent:
@@ -33,7 +35,19 @@ pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
         Source::Observed(observed) => (observed.0, Some(observed.1)),
         source => (source, None),
     };
-    let mut sender = Sender { shared: shared.clone(), id, source, unsent: Bytes::new(), relay: Relay::default() };
+    let mut sender = Sender {
+        shared: shared.clone(),
+        id,
+        source,
+        unsent: Bytes::new(),
+        relay: Relay::default(),
+        has_task: false,
+        is_writing_through: false,
+        has_woken_connection: false,
+        has_small_chunks: false,
+        has_yielded: false,
+        claimed_capacity: None,
+    };
     if let Some(observer) = observer {
         return drop(shared.runtime.spawn(sender.run_observed(observer)));
     }
@@ -57,6 +71,32 @@ struct Sender {
     source: Source,
     unsent: Bytes,
     relay: Relay,
+    /// Without one, it runs in the driver or in the application's call, and leaves encryption to the connection's task.
+    has_task: bool,
+    /// It has written its latest chunk to the socket itself, and has not notified the driver since.
+    is_writing_through: bool,
+    /// No other thread can run that task before this one yields, and a source may block.
+    has_woken_connection: bool,
+    has_small_chunks: bool,
+    /// It has kept its capacity for one turn of the runtime since its source became pending.
+    has_yielded: bool,
+    /// The capacity that it keeps while it yields.
+    claimed_capacity: Option<usize>,
+}
+
+/// Why [`Sender::poll_send`] has returned.
+enum Pause {
+    End,
+    BudgetExhausted,
+    Yield,
+}
+
+/// What follows one step under the lock.
+enum Step {
+    Write(Box<RecordWriter>, Record),
+    /// A further part of `unsent` follows.
+    Continue,
+    ReadSource(usize),
 }
 
 impl Sender {
@@ -73,50 +113,64 @@ impl Sender {
     async fn run(&mut self) {
         let shared = self.shared.clone();
         let mut budget = shared.gates.sources.create_budget(QUANTUM_BYTES / 2);
+        self.has_task = true;
         loop {
             let send = poll_fn(|context| {
                 let result = self.poll_send(context, &mut budget);
                 self.relay.poll_reports(context, &shared, self.id);
                 result
             });
-            let Ok(ControlFlow::Continue(())) = send.await else { return };
-            budget.acquire().await;
+            match send.await {
+                Ok(Pause::BudgetExhausted) => budget.acquire().await,
+                Ok(Pause::Yield) => budget.yield_now().await,
+                Ok(Pause::End) | Err(_) => return,
+            }
         }
     }
 
-    /// Sends until the stream has ended, or until `budget` is exhausted.
-    fn poll_send(
-        &mut self,
-        context: &mut Context<'_>,
-        budget: &mut Budget<'_>,
-    ) -> Poll<Result<ControlFlow<()>, StreamError>> {
-        let Self { shared, id, source, unsent, relay } = self;
-        let id = *id;
-        relay.is_source_pending = false;
+    fn poll_send(&mut self, context: &mut Context<'_>, budget: &mut Budget<'_>) -> Poll<Result<Pause, StreamError>> {
+        self.relay.is_source_pending = false;
         loop {
             let progress = ready!(coop::poll_proceed(context));
-            let capacity = ready!(shared.poll_stream(id, context.waker(), |endpoint| {
-                let is_last = !unsent.is_empty() && source.is_exhausted();
-                if !unsent.is_empty() {
-                    ready!(endpoint.stream(id).write(unsent))?;
-                }
-                if is_last { Poll::Ready(Ok(0)) } else { endpoint.stream(id).poll_capacity() }
-            }))?;
+            let capacity = match self.claimed_capacity.take() {
+                Some(capacity) => capacity,
+                None => match ready!(self.poll_write(context.waker(), budget))? {
+                    Some(capacity) => capacity,
+                    None => return Poll::Ready(Ok(Pause::BudgetExhausted)),
+                },
+            };
             if budget.is_exhausted() && capacity > 0 {
-                return Poll::Ready(Ok(ControlFlow::Continue(())));
+                self.claimed_capacity = self.is_writing_through.then_some(capacity);
+                return Poll::Ready(Ok(Pause::BudgetExhausted));
             }
+            if std::mem::take(&mut self.has_woken_connection) {
+                self.claimed_capacity = Some(capacity);
+                return Poll::Ready(Ok(Pause::Yield));
+            }
+            let Self { shared, id, source, unsent, relay, .. } = self;
+            let id = *id;
             // A source changes its kind at its end.
             let has_foreign_chunks = source.has_foreign_chunks();
             let Poll::Ready(chunk) = relay.observe_source(|| source.poll_chunk(context, capacity)) else {
-                relay.is_source_pending = true;
+                // The source may only have yielded, and giving up the capacity costs two passes of the driver.
+                let is_file = matches!(source.get_producer(), Source::File(_));
+                if !(self.has_small_chunks || is_file || std::mem::replace(&mut self.has_yielded, true)) {
+                    self.claimed_capacity = Some(capacity);
+                    return Poll::Ready(Ok(Pause::Yield));
+                }
+                (relay.is_source_pending, self.has_yielded) = (true, false);
                 // Only a file's read keeps its buffer while it is pending.
-                let held_bytes = if matches!(source.get_producer(), Source::File(_)) { capacity } else { 0 };
-                shared.update(|state| state.endpoint.stream(id).reserve_capacity(held_bytes));
+                let held_bytes = if is_file { capacity } else { 0 };
+                // The stream may have ended while the task yielded.
+                ready!(shared.poll_stream(id, context.waker(), |endpoint| {
+                    endpoint.stream(id).poll_capacity().map_ok(|_| endpoint.stream(id).reserve_capacity(held_bytes))
+                }))?;
                 return Poll::Pending;
             };
             match chunk {
                 Ok(Some(chunk)) => {
                     budget.record_operation(chunk.len());
+                    (self.has_small_chunks, self.has_yielded) = (chunk.len() < MIN_BULK_CHUNK_BYTES, false);
                     relay.has_new_chunk = true;
                     *unsent = if has_foreign_chunks {
                         shared.chunk_releaser.wrap_chunk(&shared.runtime, chunk)
@@ -127,11 +181,69 @@ impl Sender {
                 end => {
                     let result = end.map(drop).map_err(|error| error.to_string());
                     shared.update(|state| state.endpoint.stream(id).finish(result));
-                    return Poll::Ready(Ok(ControlFlow::Break(())));
+                    return Poll::Ready(Ok(Pause::End));
                 }
             }
             progress.made_progress();
         }
+    }
+
+    /// Passes `unsent` to the endpoint, and returns the capacity for the next chunk, or `None` if `budget` is exhausted first.
+    fn poll_write(&mut self, waker: &Waker, budget: &mut Budget<'_>) -> Poll<Result<Option<usize>, StreamError>> {
+        let (shared, mut writer) = (self.shared.clone(), None);
+        let is_last = !self.unsent.is_empty() && self.source.is_exhausted();
+        self.is_writing_through = false;
+        loop {
+            let step = shared.update_stream(self.id, waker, |state| {
+                let step = self.poll_step(state, writer.take(), is_last);
+                let needs_driver = !(self.is_writing_through && matches!(step, Poll::Ready(Ok(_))));
+                (step, needs_driver)
+            });
+            match ready!(step)? {
+                Step::Write(mut lent_writer, record) => {
+                    lent_writer.write_record(shared.runtime.now(), record);
+                    writer = Some(lent_writer);
+                }
+                Step::Continue => {
+                    budget.record_operation(QUANTUM_BYTES);
+                    if budget.is_exhausted() {
+                        return Poll::Ready(Ok(None));
+                    }
+                }
+                Step::ReadSource(capacity) => return Poll::Ready(Ok(Some(capacity))),
+            }
+        }
+    }
+
+    /// `writer` is the one that the previous step has taken.
+    fn poll_step(
+        &mut self,
+        state: &mut State,
+        writer: Option<Box<RecordWriter>>,
+        is_last: bool,
+    ) -> Poll<Result<Step, StreamError>> {
+        let (State { endpoint, connections, .. }, id) = (state, self.id);
+        if let Some(writer) = writer {
+            if let Some(connection) = connections.get_mut(&writer.connection) {
+                self.has_woken_connection |= connection.return_writer(writer);
+                if let Some((writer, record)) = connection.poll_record(endpoint) {
+                    return Poll::Ready(Ok(Step::Write(writer, record)));
+                }
+            }
+            if !self.unsent.is_empty() {
+                return Poll::Ready(Ok(Step::Continue));
+            }
+        }
+        while !self.unsent.is_empty() {
+            ready!(endpoint.stream(id).write_record(&mut self.unsent))?;
+            let connection_id = self.has_task.then(|| endpoint.stream(id).find_write_through_connection()).flatten();
+            let write = connection_id.and_then(|id| connections.get_mut(&id)?.poll_record(endpoint));
+            self.is_writing_through = write.is_some();
+            if let Some((writer, record)) = write {
+                return Poll::Ready(Ok(Step::Write(writer, record)));
+            }
+        }
+        if is_last { Poll::Ready(Ok(0)) } else { endpoint.stream(id).poll_capacity() }.map_ok(Step::ReadSource)
     }
 }
 

@@ -107,6 +107,35 @@ async fn source_is_read_only_as_fast_as_receiver_reads() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn pending_source_is_dropped_if_its_stream_ends_while_the_sender_yields() -> Result<()> {
+    let (node, (sender, mut delivered)) = (start_node().await, mpsc::unbounded_channel());
+    let marker = Arc::new(());
+    let source_marker = marker.clone();
+    let source = stream::poll_fn(move |context| {
+        let _marker = &source_marker;
+        drop(delivered.poll_recv(context));
+        std::task::Poll::<Option<io::Result<Bytes>>>::Pending
+    });
+    RelayRef::new(&node, sender).deliver(ByteStream::from_stream(source)).await?;
+    wait_until(|| Arc::strong_count(&marker) == 1).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn chunks_arrive_while_their_source_blocks_its_thread() -> Result<()> {
+    const CHUNK_BYTES: usize = 256 << 10;
+    let (mut host, (sender, receiver)) = (RelayHost::start().await, std::sync::mpsc::channel());
+    let mut received = host.transfer_stream(ByteStream::from_stream(stream::iter(receiver))).await;
+    let (expected, mut chunk) = (generate_bytes(CHUNK_BYTES), vec![0; CHUNK_BYTES]);
+    for _ in 0..12 {
+        sender.send(Ok(expected.clone()))?;
+        tokio::io::AsyncReadExt::read_exact(&mut received, &mut chunk).await?;
+        assert!(chunk == expected);
+    }
+    Ok(())
+}
+
 async fn source_failure_is_an_error_at_the_receiver() -> Result<()> {
     let (_client, host) = start_pair().await;
     let failing = stream::iter([Ok(Bytes::from("partial")), Err(io::Error::other("disk failure"))]);

@@ -106,7 +106,7 @@ impl WriteOnlyPeer {
             });
             let (id, result) = select_all(reads).await.0;
             match result {
-                Ok(1..) => self.endpoint.connection(id).handle_records(&mut self.connections.get_mut(&id)?.1),
+                Ok(1..) => _ = self.endpoint.connection(id).handle_records(&mut self.connections.get_mut(&id)?.1),
                 _ => self.disconnect(id),
             }
         }

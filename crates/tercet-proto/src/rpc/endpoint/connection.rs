@@ -29,12 +29,21 @@ impl ConnectionHandle<'_> {
         }
     }
 
-    /// Handles the complete packets in a connection's reader.
-    pub fn handle_records(&mut self, reader: &mut RecordReader) {
+    /// Handles the complete packets in a connection's reader. Returns false if they have only extended a stream, so that
+    /// [`Endpoint::poll_ready_stream`] is the only poll that cannot wait for the timeout of an earlier one.
+    pub fn handle_records(&mut self, reader: &mut RecordReader) -> bool {
         self.partition.run_tasks();
+        let channel = reader.find_only_channel();
         while self.handle_record(reader) {
             self.partition.run_tasks();
         }
+        let Some((channel, key)) = channel.zip(self.partition.transport.pool.find_session(self.id)) else {
+            return true;
+        };
+        let can_defer_poll = self.partition.with_session(key, |session| {
+            session.context.streams.is_incoming_stream(channel) && session.can_defer_poll()
+        });
+        can_defer_poll != Some(true)
     }
 
     /// Returns the next packets of a connection. Call it only once the previous ones are written.

@@ -52,6 +52,27 @@ impl StreamHandle<'_> {
         }
     }
 
+    /// Like [`StreamHandle::write`], for at most the bytes of one record. Ready once it has sent any.
+    pub fn write_record(&mut self, chunk: &mut Bytes) -> Poll<Result<(), StreamError>> {
+        match self.partition.update_stream(self.id, |streams, context| streams.write_record(context, self.id, chunk)) {
+            Poll::Ready(()) => Poll::Ready(Ok(())),
+            Poll::Pending => self.partition.tables.streams.poll_capacity(self.id).map_ok(drop),
+        }
+    }
+
+    /// Returns the connection whose records the stream's writer should take itself, because they are large and no other stream
+    /// of the session waits. The endpoint needs no poll until that writer waits for its source or for capacity.
+    pub fn find_write_through_connection(&mut self) -> Option<ConnectionId> {
+        self.partition
+            .update_stream(self.id, |streams, context| streams.find_write_through_connection(context, self.id))
+    }
+
+    /// Whether the bookkeeping after a read can wait for the timeout of an earlier poll, which is near.
+    pub fn can_defer_poll(&mut self) -> bool {
+        let key = self.partition.tables.streams.find_session(self.id);
+        key.and_then(|key| self.partition.with_session(key, |session| session.can_defer_poll())) == Some(true)
+    }
+
     /// Ends a stream after its last byte, or aborts it with the source's error. An empty stream must first have had capacity.
     pub fn finish(&mut self, result: Result<(), String>) {
         match result {

@@ -113,10 +113,19 @@ impl ActiveSession<'_> {
         transmit
     }
 
+    /// Whether the bookkeeping for received stream bytes can wait for the session's timer, which precedes their acknowledgement.
+    pub fn can_defer_poll(&mut self) -> bool {
+        let latest = self.context.link.now() + crate::timers::MAX_ACK_DELAY;
+        self.context.peer.timer.deadline().is_some_and(|armed| armed <= latest)
+            && self.context.with_streams(|streams, context| streams.can_defer_poll(context))
+    }
+
     fn finish_poll(&mut self) {
         let deadline = self.context.link.finish_poll().min(self.context.peer.advance_at);
-        // Replacing a timer that is far too early saves an idle node a wake-up.
-        if self.context.peer.timer.deadline().is_some_and(|armed| deadline > armed + INITIAL_TIMEOUT) {
+        // Replacing a timer that is far too early saves an idle node a wake-up. The next record would need it again.
+        if self.context.peer.timer.deadline().is_some_and(|armed| deadline > armed + INITIAL_TIMEOUT)
+            && !self.context.link.get().is_some_and(|link| link.is_receiving_bulk())
+        {
             self.disarm_timer();
         }
         self.arm_timer(deadline);

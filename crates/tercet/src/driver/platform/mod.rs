@@ -206,6 +206,9 @@ pub trait StreamSocket: Send + Sync {
     /// Makes writes wait while the kernel holds `byte_count` unsent bytes.
     fn set_unsent_limit(&self, _byte_count: usize) {}
 
+    /// Makes `poll_readable` wait until the kernel holds `byte_count` bytes, or the stream has ended.
+    fn set_read_threshold(&self, _byte_count: usize) {}
+
     /// Closes the write half.
     fn shutdown(&self) -> io::Result<()>;
 }

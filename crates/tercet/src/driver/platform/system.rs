@@ -246,6 +246,13 @@ impl StreamSocket for TcpStream {
         _ = SockRef::from(self).set_tcp_notsent_lowat(byte_count as u32);
     }
 
+    #[cfg(target_os = "linux")]
+    fn set_read_threshold(&self, byte_count: usize) {
+        use nix::{libc, setsockopt_impl, sockopt_impl};
+        sockopt_impl!(ReceiveLowWatermark, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
+        _ = nix::sys::socket::setsockopt(self, ReceiveLowWatermark, &byte_count);
+    }
+
     fn shutdown(&self) -> io::Result<()> {
         SockRef::from(self).shutdown(Shutdown::Write)
     }
