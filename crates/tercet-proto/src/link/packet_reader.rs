@@ -14,6 +14,9 @@ use crate::packet::{Ack, ChannelId, Frame, PathKind, SealedHeader, Segment, Segm
 use crate::transfer::{Direction, MIN_BULK_BYTES, Traffic};
 use crate::wire::{Malformed, Wire};
 
+/// A longer handshake gives no sample of the round trip.
+const MAX_HANDSHAKE_SAMPLE: std::time::Duration = crate::timers::scale(PROBE_INTERVAL, 1, 4);
+
 impl Link {
     /// Handles an authentic packet. Data and acknowledgements are idempotent, but only a
     /// fresh packet renews the lease or changes a path. `buffer`, if present, holds `plaintext`.
@@ -105,8 +108,10 @@ impl Link {
         transport.sampled_link = Some(self.key);
         if let Some(echo) = timestamp.echo {
             self.clock.limit_estimate(now.nanos_since(echo));
+            // A first message may have waited for a `Retry` or a restart. The first loss would then cost three times as long.
+            let is_handshake_delay = self.bytes_sent == 0 && self.is_initiator && now - echo > MAX_HANDSHAKE_SAMPLE;
             // An earlier echo measures this node's stall, and a socket buffer can hold many of them.
-            if echo >= transport.resumed_at {
+            if echo >= transport.resumed_at && !is_handshake_delay {
                 self.record_round_trip(transport, [echo, timestamp.sent_at, now], length);
             }
         } else if self.clock.estimate_time(now) - timestamp.sent_at > PROBE_INTERVAL {

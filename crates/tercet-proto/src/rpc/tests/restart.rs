@@ -525,3 +525,18 @@ fn tell_a_recipient_that_its_givers_reference_was_revoked_before_the_restart() {
     cluster.hand_over();
     assert_eq!(cluster.redeem_certificate(&certificate), Err(ReferenceError::Revoked));
 }
+
+#[test]
+fn take_no_round_trip_from_a_handshake_that_has_waited_for_the_successor() {
+    let (mut cluster, _) = create_cluster();
+    cluster.suspend_holders(true);
+    let record = cluster.stop_host();
+    cluster.run_for(SECOND);
+    cluster.start_successor(&record).unwrap();
+    while cluster.endpoints[CALLER].session_count() == 0 {
+        let (deadline, index) = cluster.find_next_deadline().unwrap();
+        cluster.set_time(deadline);
+        cluster.poll_endpoint(index);
+    }
+    assert_eq!(cluster.endpoints[CALLER].list_peers()[0].round_trip_us, 0);
+}
