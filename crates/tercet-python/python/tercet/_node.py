@@ -64,7 +64,16 @@ class Node:
         else:
             self._executor = ThreadPool(max_handler_threads)
         self._node = NativeNode(
-            listen, advertise, key, config, name, allowed_peers, trusted_givers, blob_config, state_directory, loader is not None
+            listen,
+            advertise,
+            key,
+            config,
+            name,
+            allowed_peers,
+            trusted_givers,
+            blob_config,
+            state_directory,
+            loader is not None,
         )
         self._dispatcher: Dispatcher | None = None
         self._dispatcher_lock = threading.Lock()
