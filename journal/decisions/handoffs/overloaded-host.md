@@ -59,6 +59,38 @@ invited no successor, and the host was idle for a quarter of the time.
 An independent test found a fourth. The delay of the first `Retry` followed the host's timeout, and the initiator obeyed it. One that used TCP or lost its invitation
 slept past its own deadline, if that was shorter or the host had accepted its connection late. It now returns after at most 3/4 of its remaining time, or 1/4 on a connection.
 
+## A host with a quarter of the CPU time that it needs
+
+On a [fleet](../../measurements/tenfold.md), a shard with 1.15 cores served 12,913 of 50,000 workers, and dropped 49,762 connections. The same appears on one machine if
+busy loops leave two shard threads a quarter of a core: X25519 then had 22% of the shard's time instead of 54%. Every earlier run had a host that could serve nearly all peers in time.
+
+The host's delays assumed 200 µs a handshake, so each peer returned three or four times. Those copies made the socket lag, the driver discarded first messages older than
+400 ms, and that silence caused a copy each second and a dial. Single runs of one build with switches, with 30,000 workers and 30 givers:
+
+| Changes, each with the earlier ones | Served | Deferrals | Dropped datagrams | Dials |
+|---|---|---|---|---|
+| None; a second run, of the previous build | 6,261; 5,017 | 104,884; 72,678 | 50,326; 87,180 | 7,309; 29,091 |
+| A backoff up to the certificate's expected delay; after a `Retry`, a timeout of half its delay, and a dial only after 3.3 s | 6,672 | 86,944 | 29,661 | 4,464 |
+| Delays from the measured time for a handshake, without the limit of 2.5 s for queued peers | 8,625 | 69,884 | 16,840 | 570 |
+| One return near the deadline instead of two, and a first retransmission after 600 ms instead of 225; two runs | 9,650; 6,132 | 49,826; 45,944 | 4,310; 11,534 | 2; 10,498 |
+
+The last run, with a profiler attached, shows that peers without any answer still dialled. A node whose datagrams work now dials a busy host after 6 to 7.5 s instead of 3.6 to 4.4.
+That cut 2,619 dials to 107 among 40,000 workers. It costs the same 3 s where only that pair's datagrams are blocked, and only in a stampede.
+The later first retransmission was not kept: with it, a simulated stampede on a full link missed its bound.
+
+The final code, on other sizes, in three alternating runs:
+
+| | Before | After |
+|---|---|---|
+| 32,000 workers, 20 givers, a third of a core: served | 10,686; 11,916; 11,175 | 15,553; 14,389; 11,959 |
+| The cores that the shard got | 0.28; 0.31; 0.29 | 0.34; 0.34; 0.31 |
+| Dials | 2,419; 1,395; 480 | 8; 0; 46 |
+| Deferrals | 109,000 to 123,000 | 59,000 to 62,000 |
+| 40,000 workers, one core, none fails: p99, s | 7.1; 7.8; 5.7 | 5.8; 5.2; 5.2 |
+| Shard µs a peer | 165; 181; 166 | 157; 149; 150 |
+
+Each peer that cannot be served still costs a read and one or two deferrals. With 40,000 workers on a quarter of a core, the host therefore serves 6,600 to 8,300, where 10,500 fit without the others.
+
 ## What stands in the way
 
 The host is now busy throughout, so only the cost of a peer is left. In a profile of one core, X25519 has 54% of an unknown peer, the kernel 15% and the protocol 14%.

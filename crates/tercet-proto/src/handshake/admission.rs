@@ -14,6 +14,8 @@ pub(super) const MAX_QUEUED_PER_INITIATOR: usize = 4;
 const REFUSAL_BURST: u32 = 32;
 /// A conservative estimate of one handshake.
 pub(super) const HANDSHAKE_COST: Duration = Duration::from_micros(200);
+/// Keeps the first moments of a queue, in which little was served, from making the host look slow.
+const MIN_SAMPLE_COUNT: u32 = 32;
 /// The deferred initiators that are listed for each slot of the queue, at about 170 bytes each.
 const WAITLIST_RATIO: usize = 16;
 /// A queue of this length outlasts a round trip, and is served before its initiators retransmit.
@@ -44,6 +46,9 @@ pub(super) struct Admission<T> {
     waitlist: Waitlist,
     /// Present until `waitlist` is empty.
     refill_at: Option<Time>,
+    /// When `classes` was last empty, and the items that have been served since.
+    busy_since: Time,
+    served_count: u32,
 }
 
 struct Entry<T> {
@@ -61,10 +66,16 @@ impl<T> Admission<T> {
         self.queued_count + self.refusals.len()
     }
 
-    /// A host that is slower than assumed shows in the age of the first item.
+    /// Returns the time for one handshake, which includes the host's other work while it has a queue.
+    fn estimate_cost(&self, now: Time) -> Duration {
+        let busy_duration = if self.queued_count == 0 { Duration::ZERO } else { now - self.busy_since };
+        HANDSHAKE_COST.max(busy_duration / self.served_count.saturating_add(MIN_SAMPLE_COUNT))
+    }
+
+    /// A class that waits longer than the others shows in the age of its first item.
     pub fn estimate_delay(&self, now: Time, class: u64) -> Duration {
         let first = self.classes.get(&class).and_then(VecDeque::front);
-        HANDSHAKE_COST
+        self.estimate_cost(now)
             .saturating_mul(self.queued_count as u32)
             .max(first.map_or(Duration::ZERO, |entry| now - entry.queued_at))
     }
@@ -91,9 +102,9 @@ impl<T> Admission<T> {
             return Decision::Defer(2 * short_wait);
         };
         self.refill_at = Some(self.refill_at.unwrap_or(Time::MAX).min(now + REFILL_INTERVAL));
-        // The delay matters only if no invitation arrives before. On a slower host, it grows with each copy.
+        // The delay matters only if no invitation arrives before. So it may err high, and grows with each copy.
         let earlier_count = position.earlier_count.saturating_mul(self.waitlist.class_count() as u64);
-        let delay = HANDSHAKE_COST.saturating_mul(earlier_count.try_into().unwrap_or(u32::MAX))
+        let delay = self.estimate_cost(now).saturating_mul(earlier_count.try_into().unwrap_or(u32::MAX))
             + self.estimate_delay(now, class);
         Decision::Defer((delay + delay / 4).max(3 * (now - position.listed_at)).max(short_wait))
     }
@@ -167,6 +178,9 @@ impl<T> Admission<T> {
             };
         }
         *self.counts_by_initiator.entry((class, initiator)).or_default() += 1;
+        if self.queued_count == 0 {
+            (self.busy_since, self.served_count) = (now, 0);
+        }
         self.queued_count += 1;
         self.classes.entry(class).or_default().push_back(Entry { initiator, queued_at: now, item });
         dropped
@@ -189,7 +203,7 @@ impl<T> Admission<T> {
         }
         let later_classes = self.classes.range(self.last_served_class.wrapping_add(1)..);
         let (&class, _) = later_classes.chain(&self.classes).next()?;
-        self.last_served_class = class;
+        (self.last_served_class, self.served_count) = (class, self.served_count.saturating_add(1));
         self.remove(class, VecDeque::pop_front)
     }
 
@@ -224,6 +238,15 @@ mod tests {
         assert!(push_item(&mut admission, 2, 200));
         assert_eq!(admission.len(), 10);
         assert_eq!([(); 3].map(|()| admission.pop().unwrap()), [1, 2, 1]);
+    }
+
+    #[test]
+    fn estimate_the_delay_of_a_slow_host_from_its_progress() {
+        let mut admission = Admission::new(200);
+        (0..200).for_each(|index| _ = push_item(&mut admission, 1, index));
+        assert_eq!(admission.estimate_delay(Time::ZERO, 1), 200 * HANDSHAKE_COST);
+        (0..18).for_each(|_| _ = admission.pop());
+        assert_eq!(admission.estimate_delay(Time::ZERO + Duration::from_millis(100), 1), Duration::from_millis(364));
     }
 
     #[test]

@@ -19,7 +19,7 @@ use crate::identity::Incarnation;
 use crate::input_lag::InputLag;
 use crate::io::SessionKey;
 use crate::packet::Source;
-use crate::timers::{CONTROL_RETRY_INTERVAL, FALLBACK_TIMEOUT, Jitter, PROBE_INTERVAL};
+use crate::timers::{CONTROL_RETRY_INTERVAL, Jitter, PROBE_INTERVAL};
 use crate::wire::{Malformed, Wire};
 use crate::{Address, ConnectionId, NodeId, Paths, PeerDescription, SessionError, SessionId, Time, Transmit, crypto};
 
@@ -85,7 +85,12 @@ impl Initiator {
         let (now, timeout, expected_delay) = (context.now, context.config.handoff_timeout, credential.expected_delay);
         // The response may wait behind this node's other handshakes. A dial allows for 32 times as much.
         let queue_delay = HANDSHAKE_COST * context.shared.addresses.handshake_count;
-        let fallback_delay = FALLBACK_DELAY.min(timeout / 4) + context.rng.add_jitter(expected_delay.min(timeout / 3));
+        // A node whose datagrams work has less reason to doubt the path to a host that is expected to be busy.
+        let busy_delay = match context.shared.addresses.has_received_datagram {
+            true => expected_delay.min(timeout * 2 / 5) * 3 / 2,
+            false => expected_delay.min(timeout / 3),
+        };
+        let fallback_delay = FALLBACK_DELAY.min(timeout / 4) + context.rng.add_jitter(busy_delay);
         let fallback_delay = fallback_delay.max((32 * queue_delay).min(timeout / 2));
         let initial_timeout = initial_timeout.max(queue_delay.min(PROBE_INTERVAL));
         Self {
@@ -343,7 +348,9 @@ impl Initiator {
             self.get_retransmission_time() <= if self.transmission_count == 0 { context.now } else { read_time };
         if is_repetition {
             let (timeout, count) = (self.retransmission_timeout, self.transmission_count);
-            self.retransmit_at = context.now + context.rng.compute_backoff(timeout, count, PROBE_INTERVAL);
+            let expected_delay = self.request.credential.expected_delay.min(context.config.handoff_timeout / 3);
+            let max_backoff = PROBE_INTERVAL.max(expected_delay);
+            self.retransmit_at = context.now + context.rng.compute_backoff(timeout, count, max_backoff);
             (self.transmission_count, self.transmitted_at) = (count.saturating_add(1), context.now);
         }
         for destination in self.candidates.take_destinations(is_repetition) {
@@ -375,13 +382,15 @@ impl Initiator {
         }
         // The host does not know this node's deadline. Its invitation can be lost, and cannot reach a closed connection.
         let (timeout, remaining) = (context.config.handoff_timeout, self.deadline - context.now);
-        let max_delay = if source.connection.is_some() { remaining / 4 } else { remaining - remaining / 4 };
-        let due_at = context.now + retry.delay.min(max_delay.max(timeout / 16));
+        // A `Retry` in a datagram shows that no connection is needed, so later silence means that the host is still busy.
+        let (max_delay, dial_delay) = match source.connection {
+            Some(_) => ((remaining / 4).max(timeout / 16), Duration::ZERO),
+            None => ((remaining - remaining / 4).max(timeout / 3), timeout / 3),
+        };
+        let due_at = context.now + retry.delay.min(max_delay);
         self.outage = None;
         (self.last_retry, self.transmission_count, self.retransmit_at) = (Some(retry.sent_at), 0, due_at);
-        self.retransmission_timeout = self.retransmission_timeout.max(CONTROL_RETRY_INTERVAL);
-        // A `Retry` in a datagram shows that no connection is needed.
-        let dial_delay = if source.connection.is_some() { Duration::ZERO } else { FALLBACK_TIMEOUT };
+        self.retransmission_timeout = CONTROL_RETRY_INTERVAL.max(retry.delay.min(timeout / 2) / 2);
         self.candidates.dials_start_at = due_at + dial_delay;
         Ok(())
     }

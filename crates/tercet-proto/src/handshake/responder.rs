@@ -304,8 +304,8 @@ impl Responder {
             authorization.expected_delay.min(context.config.handoff_timeout / 3),
         );
         if queue_delay >= INITIAL_TIMEOUT / 2 + expected_delay / 3 {
-            let delay = 2 * queue_delay + INITIAL_TIMEOUT;
-            receipt.send_deferral(context, delay.min(context.config.handoff_timeout / 4));
+            let delay = queue_delay.saturating_mul(2).min(context.config.handoff_timeout);
+            receipt.send_deferral(context, delay + INITIAL_TIMEOUT);
         }
     }
 

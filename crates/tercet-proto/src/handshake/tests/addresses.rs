@@ -149,11 +149,24 @@ fn postpone_the_dial_while_the_host_asks_for_a_retry() {
     let (mut initiator, id, [_]) = start_handshake(Paths::Auto);
     let retry = packet::Retry::new(&CREDENTIAL_KEY, id, Time::ZERO, Duration::from_secs(1));
     initiator.receive_packet(&Header::Retry(retry).encode_to_vec());
-    let dial_counts = [(); 2].map(|()| {
-        initiator.advance_time(Duration::from_secs(1));
+    // The delay, and then a third of `handoff_timeout`.
+    let dial_counts = [4300, 100].map(|milliseconds| {
+        initiator.advance_time(Duration::from_millis(milliseconds));
         initiator.dials.len()
     });
     assert_eq!(dial_counts, [0, 1]);
+}
+
+#[test]
+fn add_little_load_to_a_silent_host_that_is_expected_to_be_busy() {
+    let [host, mut initiator] = [1, 2].map(TestNode::new);
+    initiator.credential.expected_delay = Duration::from_secs(4);
+    initiator.handshakes.addresses.has_received_datagram = true;
+    initiator.create_first_message(&host);
+    (0..60).for_each(|_| initiator.advance_time(Duration::from_millis(100)));
+    assert_eq!((initiator.packets.len(), initiator.dials.len()), (4, 0));
+    initiator.advance_time(Duration::from_secs(2));
+    assert_eq!(initiator.dials.len(), 1);
 }
 
 #[test]
