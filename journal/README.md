@@ -195,7 +195,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [pools-groups-and-connections](measurements/pools-groups-and-connections.md) | Four streams of one session reach 89% of AES-GCM on TCP, from 23%. A giver with 32 gifts a job doubles its rate on four cores, and a job with 4,000 references takes a quarter less. A stampede of downloads, a paced link, one stream and short downloads are unchanged. |
 | [quic-peers](measurements/quic-peers.md) | quinn 0.11 and s2n-quic-dc 0.91 run all six call and transfer scenarios of `tercet-bench`. In first runs on a shared machine, Tercet was cheaper than both in `fan_in`, level with s2n-quic-dc in `bulk`, and behind it in polling latency and behind both in `pipelined`, where they do no dispatch. |
 | [shared-cores](measurements/shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
-| [tenfold](measurements/tenfold.md) | Not measured yet. |
+| [tenfold](measurements/tenfold.md) | All 64,301 processes start, and the base load meets its limits at a twenty-fifth of the call rate. Its job p99 was 2.3 times plain sockets', and three quarters of the stampede failed on a shard with 1.15 cores. |
 | [time-of-a-wide-job](measurements/time-of-a-wide-job.md) | With open sessions, the giver and then the recipient's one thread work in series, and the recipient has four fifths of the time. It almost never waits for a host. Without sessions, X25519 has 56% of the recipient's time. |
 | [time-of-the-main-job](measurements/time-of-the-main-job.md) | At the brief's rates a fleet mostly waits: the median job takes 1.7 times two round trips, and the tail belongs to machines whose cores the hypervisor withholds. In a stampede of downloads the shard's core is full, and a job waits for its turn. |
 
