@@ -3,8 +3,12 @@
 _TOOL_ACTION_COUNT = 600
 
 def _run_command(ctx, name, inputs, command):
-    """Declares an action that writes the file `name`. In `command`, $0 is that file and $@ are `inputs`."""
+    """Declares an action that writes the file `name`. In `command`, $0 is that file and $@ are `inputs`.
+
+    Each start of the command appends a line to the file that `--define start_log=PATH` names.
+    """
     output = ctx.actions.declare_file(name)
+    command = "echo $0 >> '%s'; %s" % (ctx.var["start_log"], command)
     ctx.actions.run(
         # A program without a path starts with fork(), whose child holds inherited descriptors for longer.
         executable = "sh",
