@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use rand::seq::IndexedRandom;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, StartError, Uri};
+use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, StartError, Statistics, Uri};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{disk::OpenDirectory, history::start_history, print_line, uri_files::ADMINISTRATION_URI_FILE};
@@ -30,6 +30,7 @@ const DEFAULT_PORTS: Range<u16> = 20_000..32_768;
 const MAX_PORT_ATTEMPTS: usize = 100;
 /// A process that a killed predecessor was starting holds the directory's lock until its `exec`.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The options of a node that hosts an object.
@@ -109,7 +110,7 @@ impl NodeOptions {
                     () = termination => {}
                 }
                 // Jobs end with their process. Peers stop choosing this node at once.
-                _ = tokio::time::timeout(drain_timeout, node.drain()).await;
+                _ = tokio::time::timeout(drain_timeout, drain_calls(&node)).await;
                 node.shutdown_for_restart(Duration::ZERO).await
             }
         };
@@ -164,6 +165,22 @@ impl NodeOptions {
     fn find_port(&self) -> Option<u16> {
         let mut ports = [self.listen.port()].into_iter().chain(self.advertise.iter().map(get_port));
         ports.find(|&port| port != 0).or_else(|| load_port(&self.directory))
+    }
+}
+
+/// Drains `node` until its calls have ended. After a peer's restart, [`Node::drain`] also waits for certificates to expire.
+async fn drain_calls(node: &Node) {
+    let poll_calls = async {
+        loop {
+            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+            if let Statistics { incoming_call_count: 0, outgoing_call_count: 0, .. } = node.statistics() {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        () = node.drain() => {}
+        () = poll_calls => {}
     }
 }
 

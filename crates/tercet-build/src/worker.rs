@@ -124,21 +124,25 @@ impl CommandWorker {
     ) -> Result<(JobResult, Arc<JobDirectory>)> {
         let started_directory = Mutex::new(None);
         let produce_result = async {
+            let start = Instant::now();
             let job = Arc::new(unpack_inputs(job, &inputs).await?);
             let directory = JobDirectory::create(&self.directory, job.clone(), self.directory_token.clone()).await?;
             let download = |input| download_inputs(&job, &directory, input, giver, &self.input_cache);
             try_join_all(inputs.into_iter().map(download)).await?;
             *started_directory.lock() = Some(directory.clone());
+            let downloaded_after = start.elapsed();
             let (failure_counts, has_limit) = (read_failure_counts(), has_uncounted_limit());
             let exit = run_command(&job, &directory).await.inspect_err(|error| {
                 if let BuildError::Io(_) = error {
                     *started_directory.lock() = None;
                 }
             })?;
+            let exited_after = start.elapsed();
             let has_counted_failure = read_failure_counts() != failure_counts;
             self.check_disk().await?;
             let mut result = directory.describe_result(exit.code).await?;
             result.has_resource_failure |= has_counted_failure || has_limit || exit.was_near_process_limit;
+            tracing::debug!(?downloaded_after, ?exited_after, hashed_after = ?start.elapsed(), "a command has ended");
             Ok((result, directory))
         };
         let run_job = async {
@@ -237,7 +241,7 @@ impl Worker for CommandWorker {
             let (mut result, directory) =
                 self.produce_outputs(job, inputs, &giver, required_bytes, is_exclusive).await?;
             let (mut current_output, mut backoff) = (first_output.clone(), Backoff::default());
-            let blobs = &self.input_cache.blobs;
+            let (blobs, start) = (&self.input_cache.blobs, Instant::now());
             while let Err(error) = upload_outputs(&mut result, &directory, &current_output, &giver, blobs).await {
                 let gift = if let BuildError::OutputRefused(_) = error {
                     backoff.wait_after_any(error).await?;
@@ -254,6 +258,7 @@ impl Worker for CommandWorker {
                 current_output = gift.accept();
                 *output.lock() = current_output.clone();
             }
+            tracing::debug!(duration = ?start.elapsed(), "the outputs are stored");
             // Only a scheduler can decide that such a result is the command's own.
             if result.has_timed_out || !result.has_resource_failure {
                 tokio::spawn(commit_result(current_output, result.clone()));
