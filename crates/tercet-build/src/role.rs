@@ -92,7 +92,6 @@ impl Role {
                             ShardOptions { repair_delay, has_new_key },
                         )?);
                         shard.spawn_disk_monitor(node.clone());
-
                         let object = ObjectName::Shard.host_object(node, ShardRef::new(node, shard.clone()));
                         _ = opened_shard.set(shard);
                         Ok(object)
