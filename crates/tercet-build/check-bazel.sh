@@ -49,7 +49,8 @@ build_project() {
     run_bazel clean 2>"$log" || fail_with_log "$log"
     run_bazel build --define "start_log=$directory/starts" --host_platform=//:host --platforms=//:host --jobs="${BAZEL_JOBS-64}" \
         --define "action_count=$action_count" --define "large_mib=$large_mib" "${@:2}" 2>"$log" || fail_with_log "$log"
-    (cd bazel-bin && find . -type f ! -name '*.params' | sort | xargs sha256sum) >"$directory/$1.sums"
+    (cd bazel-bin && find . -regextype egrep -regex './(lua|large|checksums|tree/.*)' -type f | sort |
+        xargs sha256sum) >"$directory/$1.sums"
     echo "$1: $(sed -n 's/^INFO: \(Elapsed time: [^,]*\|.* processes: .*\).*/\1/p' "$log" | xargs)"
 }
 
