@@ -213,23 +213,11 @@ fn encode_integer(value: u64, output: &mut Vec<u8>) {
 
 #[inline(never)]
 fn encode_long_integer(mut value: u64, output: &mut Vec<u8>) {
-    const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
-    if value >> 56 != 0 {
-        output.extend_from_slice(&(spread_bits(value) | CONTINUATION_BITS).to_le_bytes());
-        value >>= 56;
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
     }
-    let bytes = spread_bits(value);
-    let unused_count = (bytes | 1).leading_zeros() / 8;
-    output.extend_from_slice(&(bytes | CONTINUATION_BITS >> 8 >> (8 * unused_count)).to_le_bytes());
-    output.truncate(output.len() - unused_count as usize);
-}
-
-/// Moves each group of 7 of the low 56 bits to a byte of its own.
-#[inline]
-fn spread_bits(value: u64) -> u64 {
-    let value = (value & 0x0fff_ffff) | (value & 0x00ff_ffff_f000_0000) << 4;
-    let value = (value & 0x0000_3fff_0000_3fff) | (value & 0x0fff_c000_0fff_c000) << 2;
-    (value & 0x007f_007f_007f_007f) | (value & 0x3f80_3f80_3f80_3f80) << 1
+    output.push(value as u8);
 }
 
 /// Encodes `$type` as `$base`.

@@ -213,9 +213,6 @@ impl CallQueue {
             self.calls = spare.take_buffer();
             // This moves the head to the start of the buffer.
             self.calls.queued.clear();
-            // Most references have one call at a time, and the default capacity is four.
-            self.calls.queued.reserve_exact(1);
-            self.calls.running.reserve_exact(1);
             (self.calls.cancel_at, self.calls.stream_progress_at) = (Time::MAX, Time::ZERO);
         }
         self.calls.charged_bytes += queued.call.charge;
