@@ -35,16 +35,9 @@ impl LentGifts {
                 foreign_indexes.push(index);
             }
         }
-        let recipient = LazyCell::new(find_recipient);
-        if gifts.len() >= 8
-            && sender.shared().runtime.thread_count > 1
-            && let Some(recipient) = *recipient
-        {
-            gifts.iter_mut().for_each(|(_, gift)| gift.prepare_certificate(recipient, *now));
-        }
         if !foreign_indexes.is_empty() {
             foreign_indexes.sort_by_key(|&index| get_partition(index).mailbox.partition_index);
-            let recipient = *recipient;
+            let recipient = find_recipient();
             for group in
                 foreign_indexes.chunk_by(|&left, &right| Arc::ptr_eq(get_partition(left), get_partition(right)))
             {

@@ -81,37 +81,12 @@ impl Ticket {
     /// Returns the certificate of `gift`, and whether the reference's partition must still release that gift.
     pub fn sign(&self, gift: &FencedGift, recipient: NodeId, now: Time) -> Option<(NewCertificate, bool)> {
         let state = &mut *lock(&self.source.state);
-        Some((self.sign_locked(state, gift, recipient, now)?, state.release_gift()))
-    }
-
-    /// Gives up the count of a gift with a prepared certificate. Returns whether the partition must still release it.
-    pub fn release_gift(&self) -> bool {
-        let state = &mut *lock(&self.source.state);
-        state.route_number != self.route_number || state.release_gift()
-    }
-
-    fn sign_locked(&self, state: &mut SourceState, gift: &FencedGift, to: NodeId, now: Time) -> Option<NewCertificate> {
         let (signer, subject) = state.route.as_ref().filter(|_| state.route_number == self.route_number)?;
-        let new = signer.sign(gift, *subject, to, now)?;
+        let new = signer.sign(gift, *subject, recipient, now)?;
         state.certificates.record(new.certificate.claims.expiry());
-        Some(new)
-    }
-}
-
-impl SourceState {
-    fn release_gift(&mut self) -> bool {
-        let has_handle = self.unsent_count == 0;
-        self.unsent_count -= u32::from(!has_handle);
-        has_handle
-    }
-}
-
-impl ForeignGift {
-    /// Computes the certificate of a source's gift now, so that its sender need not do so under its partition's lock.
-    pub fn prepare_certificate(&mut self, recipient: NodeId, now: Time) {
-        let Some(ticket) = &self.ticket else { return };
-        let new = ticket.sign_locked(&mut lock(&ticket.source.state), &self.gift, recipient, now);
-        self.certificate = new.map(|new| (Box::new(new), now));
+        let has_handle = state.unsent_count == 0;
+        state.unsent_count -= u32::from(!has_handle);
+        Some((new, has_handle))
     }
 }
 

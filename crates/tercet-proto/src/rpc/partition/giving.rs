@@ -147,15 +147,6 @@ fn offer_lent_gift(
     list: &mut OfferList,
 ) -> Offer {
     let (tables, is_lazy) = (&mut partition.tables, lent.gift.gift.is_lazy);
-    if lent.ticket.is_some()
-        && let Some((new, issued_at)) = lent.take_certificate(recipient.node_id, tables.now)
-    {
-        partition.transport.counters.certificates_issued += 1;
-        if lent.ticket.as_ref().is_some_and(|ticket| ticket.release_gift()) {
-            tables.outbox.release_foreign_gift(lent);
-        }
-        return Offer::Ready(list.describe_certificate(new, is_lazy.then_some(issued_at)));
-    }
     let signed = lent.ticket.as_ref().and_then(|ticket| ticket.sign(&lent.gift, recipient.node_id, tables.now));
     if let Some((new, has_handle)) = signed {
         partition.transport.counters.certificates_issued += 1;
