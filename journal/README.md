@@ -80,6 +80,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [detached-overload](decisions/scheduling/detached-overload.md) | An overloaded host reports the wait of detached calls, and their caller keeps only 400 ms of work under way. After 15 s at three times its capacity, a host recovers in 1.5 s instead of 30 s. |
 | [driver-heuristics](decisions/scheduling/driver-heuristics.md) | Prefetching earned 2% and is gone; polling, extra reads and timer rearming earn their place. |
 | [handler-scheduling](decisions/scheduling/handler-scheduling.md) | Handlers on the driver's task. Replaced by blocked-handlers and service-order. |
+| [lone-caller](decisions/scheduling/lone-caller.md) | A slice that has run 16 calls of one caller and of no other ends after 125 µs instead of 500. Two nodes on one core each then make twice as many calls a second with 256 in flight, at no more CPU time for a call. |
 | [multi-core-host](decisions/scheduling/multi-core-host.md) | One endpoint for all cores. Replaced by the partitions of session-ownership. |
 | [offload](decisions/scheduling/offload.md) | Bursts of handshakes run on other threads. |
 | [overload](decisions/scheduling/overload.md) | A call is refused when it would start, and only heavy callers have a queue. They then refuse their own excess. A host with a lagging socket discards old first messages. |

@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 
 use super::classes::Slice;
 use super::event::{Notification, convert_event};
+use super::lone_caller::Callers;
 use super::request::{run_destructor, start_request};
 use super::watchdog::Heartbeat;
 use crate::node::WeakNode;
@@ -106,7 +107,7 @@ impl Dispatcher {
         let blocked_count = shared.blocked_driver_count.load(Relaxed);
         let has_thread = blocked_count < MAX_BLOCKED_DRIVERS
             && blocked_count * shared.mailbox.inboxes.len() < MAX_BLOCKED_DRIVERS_PER_NODE;
-        let starts_work = has_thread && !self.is_catching_up;
+        let (starts_work, mut callers) = (has_thread && !self.is_catching_up, Callers::default());
         loop {
             let is_current = heartbeat.record_progress();
             if is_current
@@ -120,10 +121,12 @@ impl Dispatcher {
             }
             self.collect_events(&mut state, Endpoint::poll_ready_event);
             let has_reached_limit = matches!(self.role, Role::External) && node.get().is_some();
+            let min_duration =
+                if callers.are_replies_due(now) && !self.slice.is_mixed { Duration::ZERO } else { TIME_SLICE };
             let has_time = is_current
                 && starts_work
                 && !has_reached_limit
-                && now < slice_start + TIME_SLICE.max(self.input_duration);
+                && now < slice_start + min_duration.max(self.input_duration);
             let takes_request =
                 has_time && (state.handlers.released_objects.is_empty() || now >= slice_start + DESTRUCTOR_TIME);
             let mut request = if takes_request { self.poll_request(&mut state, slice_start, now) } else { None };
@@ -174,6 +177,7 @@ impl Dispatcher {
             let (node, start) = (node.get_or_init(|| self.node.upgrade()), now);
             if let (Some(request), Some(target)) = (request, target) {
                 let Request { caller, class, .. } = request;
+                callers.record_start(caller, start);
                 (state, now) = start_request(shared, node, request, target, start, &mut self.notifications);
                 state.handlers.overload.record_start(class, caller, now - start);
                 state.handlers.classes.iter_mut().for_each(|own| own.record_handler(class, &self.slice, start, now));

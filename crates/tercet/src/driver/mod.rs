@@ -20,6 +20,7 @@ mod executor;
 mod handlers;
 mod intake;
 mod listener;
+mod lone_caller;
 mod mailbox;
 mod maintenance;
 mod objects;
