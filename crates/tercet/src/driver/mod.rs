@@ -91,8 +91,6 @@ const MAX_READ_AFTER_STALL: Duration = Duration::from_millis(100);
 const MAX_READ_BATCHES: usize = 32;
 /// What an iteration sends beyond its responses if one read has emptied the socket. The answers fit a buffer of 208 KiB.
 const MAX_REQUEST_BATCHES: usize = 4;
-/// With such a buffer it sends twice as much, so that all hosts of a wide job work while it reads the first answers.
-const LARGE_BUFFER_BYTES: usize = 2 << 20;
 /// While datagrams are discarded, reading is cheap, and an empty socket shortens the wait of the others.
 const MAX_DISCARDING_BATCHES: usize = 256;
 /// Limits such a read on a host that is too slow even to discard.
@@ -279,8 +277,7 @@ impl Driver {
         self.has_jobs = self.offload.poll_jobs(&mut state.endpoint, self.has_jobs);
         // A driver that read faster than it responds would make its peers retransmit. One that started exchanges faster than
         // it reads would lose their answers.
-        let max_batch_count = MAX_REQUEST_BATCHES << u8::from(socket.receive_buffer_bytes() >= LARGE_BUFFER_BYTES);
-        let request_batch_count = (max_batch_count / self.read_batch_count).max(1);
+        let request_batch_count = (MAX_REQUEST_BATCHES / self.read_batch_count).max(1);
         let batch_count = state.endpoint.count_pending_responses() / MAX_TRANSMITS_PER_BATCH + request_batch_count;
         let mut has_more_datagrams = self.unsent.fill(shared, &mut state, now, socket.max_segments());
         while let Some(event) = state.endpoint.poll_io_event() {

@@ -156,11 +156,6 @@ pub trait DatagramSocket: Send + Sync {
         1
     }
 
-    /// Returns the size of the receive buffer that the kernel has granted, or 0 if that is unknown.
-    fn receive_buffer_bytes(&self) -> usize {
-        0
-    }
-
     /// Waits until a sent datagram is reported as undeliverable, and returns its destination.
     fn wait_for_error(&self) -> Pin<Box<dyn Future<Output = (SocketAddr, DatagramError)> + Send + '_>> {
         Box::pin(std::future::pending())

@@ -41,7 +41,6 @@ pub(super) struct UdpSocket {
     state: UdpSocketState,
     /// Read once, because `state` turns offload off for every destination after an error of one.
     max_segments: usize,
-    receive_buffer_bytes: usize,
     is_ipv6: bool,
     /// No datagram in the socket is older than this.
     drained_at: parking_lot::Mutex<WallClockReading>,
@@ -57,7 +56,6 @@ impl UdpSocket {
         // Linux clamps these sizes to its limits, and other systems refuse them. Either way the default size works.
         _ = socket.set_recv_buffer_size(buffer_bytes);
         _ = socket.set_send_buffer_size(buffer_bytes);
-        let receive_buffer_bytes = socket.recv_buffer_size()?;
         let socket = std::net::UdpSocket::from(socket);
         let state = UdpSocketState::new((&socket).into())?;
         if let Err(error) = state.enable_transport_errors((&socket).into()) {
@@ -70,7 +68,6 @@ impl UdpSocket {
             drained_at: WallClockReading::now().into(),
             max_segments: state.max_gso_segments(),
             state,
-            receive_buffer_bytes,
             is_ipv6: socket.local_addr()?.is_ipv6(),
             reports_local_ip,
             socket: AsyncFd::with_interest(socket, Interest::READABLE | Interest::ERROR)?,
@@ -214,10 +211,6 @@ impl DatagramSocket for UdpSocket {
 
     fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
         Some(self.socket.as_fd())
-    }
-
-    fn receive_buffer_bytes(&self) -> usize {
-        self.receive_buffer_bytes
     }
 
     fn wait_for_error(&self) -> Pin<Box<dyn Future<Output = (SocketAddr, DatagramError)> + Send + '_>> {
