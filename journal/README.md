@@ -74,7 +74,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [admission-and-idle-sessions](decisions/scheduling/admission-and-idle-sessions.md) | Established peers are served before a stampede's handshakes. |
 | [blocked-handlers](decisions/scheduling/blocked-handlers.md) | A watchdog replaces a driver that user code blocks. |
-| [cache-misses-of-a-wide-job](decisions/scheduling/cache-misses-of-a-wide-job.md) | Prefetching a session's records takes about 8% from a job with 400 references, and writing calls while the program still makes them about 10% from one with 4,000. |
+| [cache-misses-of-a-wide-job](decisions/scheduling/cache-misses-of-a-wide-job.md) | Prefetching a session's records, and writing calls while the program still makes them, take 3 to 9% from jobs with 400 and 4,000 references, and nothing from one with 32. Every target for wide jobs, returning peers and a giver's cores is still missed. No stage has a quarter of a job, and all run on cold caches. |
 | [call-cost](decisions/scheduling/call-cost.md) | The profile of a small call is flat, so gains come from many small changes. |
 | [cold-wake-ups](decisions/scheduling/cold-wake-ups.md) | At peak, a wake-up less and denser code each save 2%; fewer locks and clock readings save nothing. |
 | [detached-overload](decisions/scheduling/detached-overload.md) | An overloaded host reports the wait of detached calls, and their caller keeps only 400 ms of work under way. After 15 s at three times its capacity, a host recovers in 1.5 s instead of 30 s. |

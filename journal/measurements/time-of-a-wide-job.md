@@ -32,3 +32,5 @@ The limit is plain UDP with one datagram to each shard, which took 2.0 ms, and f
 These are from the start. No source line of the protocol has more than 1.1%. A reference takes 520 bytes, its call 344 and each of two events 152, so 4,000 exceed the
 2 MB of a core's second-level cache. Each of about ten passes over them takes 0.5 to 1 µs for a reference. The hottest lines are the first accesses of a pass, so we
 assume cache misses; we read no hardware counters.
+
+A [later timeline](../decisions/scheduling/cache-misses-of-a-wide-job.md) is from trace points, which do not slow the job.

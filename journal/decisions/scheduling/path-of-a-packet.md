@@ -86,8 +86,8 @@ each byte of ten erasures of the stack, which is 123,000. Of the other 330,000, 
 
 - Sharing the clock's reading after any single receive looked safe. But the kernel coalesces up to 64 KB into one, and reading that used up the handlers' time slice:
   256 pipelined calls left in batches of 140 instead of 230 calls, and the first handler was charged for the read. The reading is now shared only after 512 bytes or
-  fewer. The smaller batches did let both nodes work at once: 235,000 (165,000–258,000) calls a second against 201,000 (177,000–215,000). A shorter slice for a lone
-  pipelining session may be worth a trial.
+  fewer. The smaller batches did let both nodes work at once: 235,000 (165,000–258,000) calls a second against 201,000 (177,000–215,000). A [shorter slice](lone-caller.md) for a lone
+  pipelining session followed from that.
 - `ConnectionPath::update` looked idle for a call. It allocated its whole state because unsent bytes count as demand, and the next poll freed it.
 
 ## What stands in the way
