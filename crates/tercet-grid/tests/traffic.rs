@@ -75,6 +75,12 @@ fn jobs_succeed_between_known_pairs_and_with_declared_lengths() {
 }
 
 #[test]
+fn jobs_of_a_traffic_class_succeed_and_are_scored_apart() {
+    let run = Run::execute(&["class=[{ name = 'interactive', weight = 8, share = 0.5 }]"]);
+    assert!(run.get_metric("class_all_ready_p99") > 0.0);
+}
+
+#[test]
 fn misbehaving_workers_gain_no_reference_and_pin_no_object() {
     let behaviors = "slow_reader stop_reading delayed_redeem never_redeem crash pause replay wrong_recipient mutate \
                      half_open gift_flood ignore_replies";

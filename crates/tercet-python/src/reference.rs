@@ -169,6 +169,18 @@ impl Reference {
         Ok(self.wrap_clone(self.clone_inner()?.restrict(grant)))
     }
 
+    /// Returns a reference that shares this one's order, and whose gifts have the host's traffic class `name`.
+    ///
+    /// Only the host can select a class, and the holders of a publication that allows it.
+    fn select_class(&self, name: &str) -> Result<Self, Error> {
+        Ok(self.wrap_clone(self.clone_inner()?.select_class(name)))
+    }
+
+    /// Returns a reference to a local object whose holders may select the traffic classes `names` for their gifts.
+    fn allow_classes(&self, names: Vec<String>) -> Result<Self, Error> {
+        Ok(self.wrap_clone(self.clone_inner()?.allow_classes(names)))
+    }
+
     /// Returns a reference that shares this one's order, and a handle that revokes every gift made through it.
     fn revocable(&self) -> PyResult<(Self, Revoker)> {
         let (reference, revoker) = self.clone_inner()?.revocable();

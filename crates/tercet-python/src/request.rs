@@ -136,6 +136,14 @@ impl Request {
         self.context()?.caller()
     }
 
+    /// The name and the weight of the call's traffic class, unless the node has no classes.
+    #[getter]
+    fn weighted_class(&self) -> Result<Option<(&str, u32)>, Error> {
+        let context = self.context.get()?;
+        let (name, weights) = (context.traffic_class(), &context.node().config().traffic_classes);
+        Ok((!weights.is_empty()).then(|| (name, weights.get(name).copied().unwrap_or(1))))
+    }
+
     #[getter]
     fn has_started(&self) -> bool {
         self.started_at.get().is_some()
@@ -232,6 +240,12 @@ impl Context {
     #[getter]
     fn caller(&self) -> Result<String, Error> {
         Ok(self.0.get()?.caller().to_string())
+    }
+
+    /// The name of the traffic class in which the call runs, such as "default".
+    #[getter]
+    fn traffic_class(&self) -> Result<&str, Error> {
+        Ok(self.0.get()?.traffic_class())
     }
 
     /// A copy of the metadata that the caller has set.

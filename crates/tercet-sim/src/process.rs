@@ -7,6 +7,7 @@ use std::time::Duration;
 use tercet_proto::{Config, Counters, Endpoint, Entropy, Features, PartitionMessage, Time, select_partition};
 
 use crate::application::Application;
+use crate::application::CLASS_NAMES;
 use crate::partition::Partition;
 use crate::simulation::World;
 use crate::timeline::Event;
@@ -40,7 +41,11 @@ impl Process {
         (interface.is_running, interface.is_listening) = (true, settings.is_dialable);
         interface.datagrams.clear();
         let (key, seed) = (settings.key.clone(), world.random.draw_bytes());
-        let config = Config { masked_features: select_masked_features(&seed), ..settings.config.clone() };
+        let config = Config {
+            masked_features: select_masked_features(&seed),
+            traffic_classes: select_traffic_classes(&seed),
+            ..settings.config.clone()
+        };
         let (addresses, count) = (world.list_addresses(node), settings.partition_count);
         let endpoints = Endpoint::new_partitioned(key, addresses, config, Entropy::from_seed(seed), origin, count);
         world.ledger.start_history(node);
@@ -278,4 +283,10 @@ fn select_masked_features(seed: &[u8; 32]) -> Features {
         1 => Features::from_bits_truncate(u32::from_le_bytes([seed[1], seed[2], seed[3], seed[4]])),
         _ => Features::empty(),
     }
+}
+
+/// Half of the processes have traffic classes.
+fn select_traffic_classes(seed: &[u8; 32]) -> std::collections::BTreeMap<String, u32> {
+    let classes = CLASS_NAMES.into_iter().zip([8, 1]).filter(|_| seed[5].is_multiple_of(2));
+    classes.map(|(name, weight)| (name.to_owned(), weight)).collect()
 }

@@ -1,5 +1,6 @@
 //! `tercet top`.
 
+mod classes;
 mod columns;
 mod fleet;
 mod sample;

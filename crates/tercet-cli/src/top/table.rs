@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use serde::Serialize;
 use tercet::{Health, PeerStatistics, Statistics};
 
+use super::classes::ClassRow;
 use super::columns::{
     Column, format_millis, format_name, format_percent, format_quantity, format_rate, format_table, format_words,
 };
@@ -21,6 +22,8 @@ pub struct Table<'a> {
     handoffs_per_s: Option<u64>,
     bytes_received_per_s: Option<u64>,
     bytes_sent_per_s: Option<u64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    classes: Vec<ClassRow<'a>>,
     peers: Vec<Row<'a>>,
 }
 
@@ -51,6 +54,7 @@ impl<'a> Table<'a> {
             handoffs_per_s: sample.compute_counter_rate(previous, |counters| counters.certificates_accepted),
             bytes_received_per_s: sample.compute_counter_rate(previous, |counters| counters.bytes_received),
             bytes_sent_per_s: sample.compute_counter_rate(previous, |counters| counters.bytes_sent),
+            classes: ClassRow::list_rows(sample, previous),
             peers,
         }
     }
@@ -93,7 +97,11 @@ impl<'a> Table<'a> {
             String::new(),
         ];
         let columns = if columns == Columns::Features { &Row::FEATURE_COLUMNS[..] } else { &Row::COLUMNS };
-        header.into_iter().chain(format_table(columns, &self.peers)).collect()
+        header
+            .into_iter()
+            .chain(ClassRow::format_lines(&self.classes))
+            .chain(format_table(columns, &self.peers))
+            .collect()
     }
 }
 
@@ -183,6 +191,21 @@ mod tests {
             statistics: Statistics::default(),
             peers: peers.collect(),
         }
+    }
+
+    #[test]
+    fn show_the_rates_of_each_traffic_class() {
+        let mut first = create_sample(Instant::now(), &[]);
+        assert!(!Table::new(&first, None, SortKey::Rate).format_lines(Columns::Features).concat().contains("CLASS"));
+        let mut second = create_sample(first.time + Duration::from_secs(2), &[]);
+        for (sample, factor) in [(&mut first, 1), (&mut second, 3)] {
+            let class = sample.statistics.classes.entry("batch".into()).or_default();
+            (class.calls_handled, class.handler_us, class.queue_us) = (100 * factor, 250_000 * factor, 50_000 * factor);
+            (class.transfer_bytes_received, class.transfer_bytes_sent) = (7 * factor, 9 * factor);
+        }
+        let lines = Table::new(&second, Some(&first), SortKey::Rate).format_lines(Columns::Features);
+        let cells = lines.iter().find(|line| line.starts_with("batch")).unwrap().split_whitespace();
+        assert_eq!(Vec::from_iter(cells), ["batch", "0", "100", "25.0", "0", "0.50", "7", "9", "0"]);
     }
 
     #[test]

@@ -24,6 +24,14 @@ pub enum Class {
     Resident(u32),
     /// A pair of the `[[probe]]` with this index.
     Probe(u32),
+    /// A base job of the `[[class]]` with this index, and its onward gifts.
+    Weighted(u32),
+}
+
+impl Class {
+    pub fn is_base(self) -> bool {
+        matches!(self, Self::Base | Self::Weighted(_))
+    }
 }
 
 /// An assignment that a scheduler is about to send.

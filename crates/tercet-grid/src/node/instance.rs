@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 use anyhow::{Context, Result};
 use tercet::{Config, Node, Statistics};
 
+use crate::plan::Role;
 use crate::{harness::driver::Driver, measure::Gauges};
 
 static NODE: OnceLock<Node> = OnceLock::new();
@@ -12,7 +13,8 @@ static NODE: OnceLock<Node> = OnceLock::new();
 pub async fn start_node(driver: &'static Driver) -> Result<()> {
     let process = &driver.process;
     let (plan, address) = (&process.plan, process.address);
-    let config = plan.workload.override_config(Config::default())?;
+    let config = if driver.role() == Role::Shard { plan.workload.create_shard_config() } else { Config::default() };
+    let config = plan.workload.override_config(config)?;
     let mut builder = Node::builder().key(plan.get_key(process.index)).listen(address).config(config);
     builder = super::shard::configure_persistence(driver, builder)?;
     let node = super::monitoring::start_node(builder, process).await;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use tercet::{Node, ObjectKey};
+use tercet::{Node, ObjectKey, Remote};
 use tercet_check::{NodeName, ObjectId};
 
 use super::{
@@ -28,7 +28,8 @@ pub fn publish_service(driver: &'static Driver) -> Result<ServiceRef> {
     if driver.role() == Role::Shard && driver.workload().jobs.persistent_object_share == 1.0 {
         service = get_node().host_persistent(ObjectKey::new(SERVICE_NAME)?, service)?;
     }
-    get_node().publish(SERVICE_NAME, &service)?;
+    let class_names = get_node().config().traffic_classes.keys();
+    get_node().publish(SERVICE_NAME, &service.allow_classes(class_names))?;
     Ok(service)
 }
 

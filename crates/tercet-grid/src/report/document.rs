@@ -165,6 +165,7 @@ pub fn format_scope(scope: Scope) -> Option<String> {
         Scope::Reissue => "reissue".to_owned(),
         Scope::Step(index) => format!("step[{index}]"),
         Scope::Stampede(index) => format!("stampede[{index}]"),
+        Scope::Class(index) => format!("class[{index}]"),
         Scope::Residents => "residents".to_owned(),
         Scope::ResidentsInStampede(index) => format!("residents_in_stampede[{index}]"),
         Scope::Probe => "probe".to_owned(),

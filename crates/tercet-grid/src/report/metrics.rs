@@ -33,6 +33,7 @@ impl<'a> Metrics<'a> {
         metrics.add_rates();
         metrics.add_stampede_metrics();
         metrics.add_transfer_metrics();
+        metrics.add_class_metrics();
         metrics.add_link_metrics();
         metrics.add_probe_metrics();
         metrics.add_fault_metrics();
@@ -113,6 +114,14 @@ impl<'a> Metrics<'a> {
         self.set_value("stampede_memory_mib", find_worst(growths_mib, count, f64::max));
         self.set_value("resident_call_p99", get_p99_ms(summary.get_histogram(Scope::Residents, Quantity::Call)));
         self.set_value("resident_call_in_stampede_p99", find_worst(calls.filter_map(get_p99_ms), count, f64::max));
+    }
+
+    fn add_class_metrics(&mut self) {
+        let (classes, summary) = (self.plan.workload.classes.iter().enumerate(), self.summary);
+        let Some((index, _)) = classes.max_by_key(|(_, class)| class.weight) else { return };
+        let scope = Scope::Class(index);
+        self.set_value("class_all_ready_p99", get_p99_ms(summary.get_histogram(scope, Quantity::AllReady)));
+        self.set_value("class_artifact_slowdown_p99", summary.breakdown.summarize_artifacts(scope).slowdown_p99.0);
     }
 
     fn add_transfer_metrics(&mut self) {

@@ -242,7 +242,7 @@ impl<'a, 'b> Process<'a, 'b> {
             // The worker, which scores its own handoffs, may never have received these.
             hosts.iter().for_each(|_| self.scorer.score_operation(operation, Quantity::Handoff, None));
         }
-        if class == Class::Base {
+        if class.is_base() {
             record_recovery_job(self.scorer, &nodes, &life, all_ready);
         }
     }

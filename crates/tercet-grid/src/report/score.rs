@@ -40,7 +40,7 @@ impl<'a> Scorer<'a> {
     /// Records `latency` in every scope to which `operation` belongs.
     pub fn score_operation(&mut self, operation: Operation, quantity: Quantity, latency: Latency) {
         let Operation { class, scheduled, .. } = operation;
-        if class == Class::Base && matches!(quantity, Quantity::AllReady | Quantity::Call) {
+        if class.is_base() && matches!(quantity, Quantity::AllReady | Quantity::Call) {
             self.summary.record_latency(Scope::Second(scheduled.as_secs()), quantity, latency);
         }
         if !self.is_scored(operation) {
@@ -49,9 +49,9 @@ impl<'a> Scorer<'a> {
         let plan = self.exposure.plan;
         let main_scope = self.find_main_scope(operation);
         let mut record_in = |scope| self.summary.record_latency(scope, quantity, latency);
-        main_scope.into_iter().for_each(&mut record_in);
+        main_scope.into_iter().chain(find_class_scope(class, main_scope)).for_each(&mut record_in);
         match class {
-            Class::Base => {
+            Class::Base | Class::Weighted(_) => {
                 let steps = &plan.workload.steps;
                 let step = steps.iter().rposition(|step| plan.workload.to_run_time(step.at_s) <= scheduled);
                 step.filter(|_| !operation.is_affected).map(Scope::Step).into_iter().for_each(&mut record_in);
@@ -106,7 +106,9 @@ impl<'a> Scorer<'a> {
     ) {
         let Some(scope) = self.find_breakdown_scope(operation) else { return };
         if let Some(limit) = self.hardware.compute_artifact_limit(self.exposure.plan, nodes, byte_count) {
-            self.summary.breakdown.record_slowdown(scope, byte_count, latency, limit);
+            for scope in std::iter::once(scope).chain(find_class_scope(operation.class, Some(scope))) {
+                self.summary.breakdown.record_slowdown(scope, byte_count, latency, limit);
+            }
         }
         if let (Some(latency), Some(details)) = (latency, details) {
             let subject = if details.is_upload { Subject::Upload } else { Subject::Download };
@@ -141,11 +143,17 @@ impl<'a> Scorer<'a> {
         match operation.class {
             Class::Reissue => Some(Scope::Reissue),
             _ if operation.is_affected => Some(Scope::Affected),
-            Class::Base if self.overloads.iter().any(is_during) => None,
-            Class::Base => Some(Scope::Base),
+            Class::Base | Class::Weighted(_) if self.overloads.iter().any(is_during) => None,
+            Class::Base | Class::Weighted(_) => Some(Scope::Base),
             Class::Stampede(index) => Some(Scope::Stampede(index as usize)),
             Class::Resident(_) => Some(Scope::Residents),
             Class::Probe(_) => Some(Scope::Probe),
         }
     }
+}
+
+/// Returns the further scope of a scored base operation with a traffic class.
+fn find_class_scope(class: Class, main_scope: Option<Scope>) -> Option<Scope> {
+    let (Class::Weighted(index), Some(Scope::Base)) = (class, main_scope) else { return None };
+    Some(Scope::Class(index as usize))
 }

@@ -65,6 +65,8 @@ pub enum Scope {
     Second(u64),
     /// Unaffected base jobs that were scheduled during one planned fault.
     UnaffectedInFault(usize),
+    /// The part of `Base` that belongs to the `[[class]]` with this index.
+    Class(usize),
 }
 
 /// A total over the scored period.

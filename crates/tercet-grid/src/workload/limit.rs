@@ -26,7 +26,7 @@ pub enum LimitKind {
     Ceiling,
 }
 
-pub(super) const METRICS: [(&str, LimitKind); 45] = [
+pub(super) const METRICS: [(&str, LimitKind); 47] = [
     ("all_ready_p99", LimitKind::Latency),
     ("first_result_p99", LimitKind::Latency),
     ("call_p99", LimitKind::Latency),
@@ -66,6 +66,8 @@ pub(super) const METRICS: [(&str, LimitKind); 45] = [
     ("broken_references", LimitKind::Ceiling),
     ("artifact_slowdown_p50", LimitKind::Ceiling),
     ("artifact_slowdown_p99", LimitKind::Ceiling),
+    ("class_all_ready_p99", LimitKind::Latency),
+    ("class_artifact_slowdown_p99", LimitKind::Ceiling),
     ("stampede_link_use", LimitKind::Floor),
     ("stampede_copy_ratio_p50", LimitKind::Ceiling),
     ("stampede_copy_ratio_p99", LimitKind::Ceiling),

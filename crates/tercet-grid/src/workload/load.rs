@@ -9,13 +9,6 @@ use toml::{Table, Value};
 
 use super::Workload;
 
-/// The keys of features that do not exist yet. `*` is any index of an array.
-const RESERVED_KEYS: [(&str, &str); 3] = [
-    ("class", "traffic classes"),
-    ("pass.class_all_ready_p99", "traffic classes"),
-    ("pass.class_artifact_slowdown_p99", "traffic classes"),
-];
-
 impl Workload {
     /// Reads and validates the file at `path`, after applying `overrides` of the form `KEY=VALUE`.
     pub fn load(path: &Path, overrides: &[impl AsRef<str>]) -> Result<Self> {
@@ -31,7 +24,6 @@ impl Workload {
             apply_override(&mut document, assignment).with_context(|| format!("cannot apply --set {assignment:?}"))?;
         }
         let is_duration_overridden = document.get("duration_s") != file_duration.as_ref();
-        reject_reserved_keys(&document, &[])?;
         let mut workload: Self = deserialize_value(document)?;
         if is_duration_overridden {
             workload.remove_late_events();
@@ -56,6 +48,12 @@ impl Workload {
         self.faults.retain(|fault| starts_in_run("fault", fault.at_s));
     }
 
+    /// Returns the configuration of a shard, before the `[node]` table.
+    pub fn create_shard_config(&self) -> Config {
+        let traffic_classes = self.classes.iter().map(|class| (class.name.clone(), class.weight)).collect();
+        Config { traffic_classes, ..Config::default() }
+    }
+
     /// Returns `config` with the settings of the `[node]` table replaced.
     pub fn override_config(&self, config: Config) -> Result<Config> {
         let mut settings = Table::try_from(config)?;
@@ -63,20 +61,6 @@ impl Workload {
         let config: Config = deserialize_value(Value::Table(settings))?;
         config.validate()?;
         Ok(config)
-    }
-}
-
-/// Fails if `value`, which is at `path` in the document, is or contains one of [`RESERVED_KEYS`].
-fn reject_reserved_keys(value: &Value, path: &[&str]) -> Result<()> {
-    let key = path.join(".");
-    if let Some((_, feature)) = RESERVED_KEYS.iter().find(|(reserved_key, _)| *reserved_key == key) {
-        bail!("`{key}` needs {feature}, which this version does not implement");
-    }
-    let check_child = |segment, child| reject_reserved_keys(child, &[path, &[segment]].concat());
-    match value {
-        Value::Table(table) => table.iter().try_for_each(|(segment, child)| check_child(segment, child)),
-        Value::Array(array) => array.iter().try_for_each(|child| check_child("*", child)),
-        _ => Ok(()),
     }
 }
 

@@ -53,6 +53,8 @@ pub struct Workload {
     pub faults: Vec<Fault>,
     #[serde(default, rename = "link")]
     pub links: Vec<Link>,
+    #[serde(default, rename = "class")]
+    pub classes: Vec<TrafficClass>,
     /// Limits by metric name.
     #[serde(default)]
     pub pass: BTreeMap<String, Limit>,
@@ -64,7 +66,25 @@ pub struct Workload {
     pub node: toml::Table,
 }
 
+/// A share of the base jobs whose gifts have a traffic class. The other jobs have weight 1.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TrafficClass {
+    pub name: String,
+    pub weight: u32,
+    pub share: f64,
+}
+
 impl Workload {
+    /// Returns the index of the `[[class]]` of a base job. The random `job_id` decides, so the table changes no schedule.
+    pub fn select_class(&self, job_id: u64) -> Option<usize> {
+        let mut remainder = job_id as f64 / u64::MAX as f64;
+        self.classes.iter().position(|class| {
+            remainder -= class.share;
+            remainder < 0.0
+        })
+    }
+
     /// Removes the tables that apply only at another scale.
     pub fn select_scale(&mut self, scale_name: ScaleName) {
         self.stampedes.retain(|stampede| stampede.scale.is_none_or(|name| name == scale_name));

@@ -45,8 +45,18 @@ impl Workload {
         validate_each("probe", &self.probes, |probe| self.validate_probe(probe))?;
         validate_each("fault", &self.faults, |fault| self.validate_fault(fault))?;
         validate_each("link", &self.links, |link| self.validate_link(link))?;
+        self.validate_classes().context("in [[class]]")?;
         self.override_config(tercet::Config::default()).context("in [node]")?;
         self.pass.iter().try_for_each(|(name, limit)| validate_limit(name, *limit)).context("in [pass]")
+    }
+
+    fn validate_classes(&self) -> Result<()> {
+        self.classes.iter().try_for_each(|class| check_range("share", class.share, 0.0, 1.0))?;
+        let (total, config) = (self.classes.iter().map(|class| class.share).sum::<f64>(), self.create_shard_config());
+        ensure!(total <= 1.0 + 1e-9, "the values of `share` add up to {total}; expected at most 1");
+        ensure!(config.traffic_classes.len() == self.classes.len(), "two tables have the same `name`");
+        ensure!(!config.traffic_classes.contains_key("default"), "the `name` \"default\" is that of the other jobs");
+        Ok(config.validate()?)
     }
 
     fn check_start(&self, at_s: f64) -> Result<()> {

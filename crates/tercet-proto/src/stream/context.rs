@@ -51,6 +51,11 @@ impl StreamContext<'_, '_> {
         selected.or(classes.first()).inspect(|&class| *classes = classes.exclude(class))
     }
 
+    /// Records a transfer of `class`. Returns whether the node has traffic classes, and schedules its transfers.
+    pub(super) fn report_class(&mut self, direction: Direction, class: ClassId) -> bool {
+        self.update_scheduler(direction, |scheduler, now, _| scheduler.report_class(now, class)) == Some(true)
+    }
+
     /// Returns how many bytes a transfer may take, of which `remaining_bytes` are left. If none, the session advances
     /// again once it has an allowance.
     pub(super) fn poll_allowance(

@@ -10,9 +10,10 @@ use crate::Time;
 use crate::timers::TIMER_GRANULARITY;
 use crate::traffic_class::{ClassId, ClassSet, ClassTable, MAX_CLASSES, WeightedShares};
 
-/// A class keeps the share that it has left unused while the lightest one has had the link for this long.
-const MAX_CREDIT: Duration = Duration::from_millis(2);
-/// The same for how far a partition may get ahead of another.
+/// A class keeps the share that it has left unused while the lightest one has had the link for this long, in each partition.
+/// Whenever its flow is between two requests, each of those can take a long grant.
+const MAX_CREDIT: Duration = Duration::from_millis(8);
+/// The same for the lightest class itself, and for how far a partition may get ahead of another.
 const MAX_LEAD: Duration = Duration::from_millis(1);
 /// A partition that has not asked for the link in this time waits for something else.
 const DEMAND_LIFETIME: Duration = Duration::from_millis(5);
@@ -36,6 +37,10 @@ pub(super) struct ClassShare {
 struct NodeDemand {
     partitions: Vec<Demand>,
     clock: f64,
+    /// Several classes have recently waited.
+    mixed_until: Time,
+    /// The classes that have ever waited.
+    classes: ClassSet,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -74,11 +79,20 @@ impl ClassShare {
         let partition_count = node.partitions.len().max(self.partition_index + 1);
         node.partitions.resize(partition_count, Demand::default());
         node.partitions[self.partition_index].expiry = Time::ZERO;
+        node.classes |= classes;
         let others = node.partitions.iter().filter(|demand| now < demand.expiry);
         let contenders = others.clone().fold(classes, |all, demand| all | demand.classes);
+        if contenders.is_mixed() {
+            node.mixed_until = now + 4 * REPORT_INTERVAL;
+        }
         let virtual_rate = rate / self.shares.find_min_weight(contenders);
         self.shares.advance_clock(node.clock);
-        self.shares.limit_credit(classes, virtual_rate * MAX_CREDIT.as_secs_f64());
+        for class in classes.iter() {
+            let is_lightest = self.shares.get_weight(class) == self.shares.find_min_weight(node.classes);
+            let credit = if is_lightest { MAX_LEAD } else { MAX_CREDIT * partition_count as u32 };
+            self.shares
+                .limit_credit(class.into(), rate / self.shares.find_min_weight(node.classes) * credit.as_secs_f64());
+        }
         let Some(class) = self.shares.select_class(classes) else { return true };
         for class in classes.iter() {
             let other_count = others.clone().filter(|demand| demand.classes.contains(class)).count();
@@ -86,7 +100,7 @@ impl ClassShare {
         }
         let virtual_time = self.shares.get_virtual_time(class);
         // The partitions of a single class take equal turns.
-        let rivals = others.filter(|_| contenders.is_mixed());
+        let rivals = others.filter(|_| now < node.mixed_until);
         let min_time = rivals.clone().map(|demand| demand.virtual_time).fold(virtual_time, f64::min);
         let local_times = classes.exclude(class).iter().map(|other| self.shares.get_virtual_time(other));
         let remote_times = rivals.filter(|demand| demand.class != class).map(|demand| demand.virtual_time);
@@ -109,8 +123,9 @@ impl ClassShare {
         self.shares.charge_class(class, byte_count as f64 * self.count_partitions(class));
     }
 
-    /// Ends the partition's demand once its latest grant has passed the link at `end`, unless it asks again.
-    pub fn end_demand(&self, end: Time) {
+    /// Keeps the partition's demand until its latest grant has passed the link at `end`, and longer if `is_waiting`.
+    pub fn extend_demand(&self, end: Time, is_waiting: bool) {
+        let end = if is_waiting { end + DEMAND_LIFETIME } else { end };
         let mut node = self.node.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(demand) = node.partitions.get_mut(self.partition_index) {
             (demand.virtual_time, demand.expiry) = (self.shares.get_virtual_time(demand.class), end);

@@ -93,9 +93,7 @@ impl FlowOrder {
         self.queues[class.get_index()].age_share.record_grant(byte_count, is_by_age);
         if let Some(share) = &mut self.class_share {
             share.charge_bytes(class, byte_count as isize);
-            if self.length == 0 {
-                share.end_demand(end);
-            }
+            share.extend_demand(end, self.length > 0);
         }
     }
 

@@ -105,6 +105,16 @@ impl TransferScheduler {
         granted.filter(|&class| candidates.contains(class)).or_else(|| self.queue.select_class(candidates))
     }
 
+    /// Records a transfer of `class`. Returns whether the node has traffic classes, and transfers need grants.
+    #[inline]
+    pub fn report_class(&mut self, now: Time, class: ClassId) -> bool {
+        let Some(share) = &mut self.queue.class_share else { return false };
+        if share.poll_report(now, class) {
+            self.update_pacer(now, |pacer| pacer.contention.record_class(now, class));
+        }
+        self.is_contended(now)
+    }
+
     #[cfg(test)]
     pub fn poll_allowance(&mut self, now: Time, key: SessionKey, remaining_bytes: Option<u64>) -> usize {
         self.poll_class_allowance(now, key, ClassId::DEFAULT, remaining_bytes)
@@ -119,9 +129,7 @@ impl TransferScheduler {
         class: ClassId,
         remaining_bytes: Option<u64>,
     ) -> usize {
-        if self.queue.class_share.as_mut().is_some_and(|share| share.poll_report(now, class)) {
-            self.update_pacer(now, |pacer| pacer.contention.record_class(now, class));
-        }
+        self.report_class(now, class);
         if !self.is_contended(now) {
             if self.is_queued(key) {
                 self.update_flow(now, key, |flow| flow.request = None);

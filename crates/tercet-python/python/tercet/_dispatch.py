@@ -198,7 +198,7 @@ class Dispatcher:
         try:
             if hosted:
                 job = partial(hosted.run_blocking_method, request)
-                self._executor.submit(request.caller, job, request.is_delaying_gift)
+                self._executor.submit(request.caller, job, request.is_delaying_gift, request.weighted_class)
             elif request.object_key is None:  # Otherwise the node has stopped.
                 job = partial(run_builtin_method, request)
                 self._builtin_executor.submit(request.caller, job, request.is_delaying_gift)

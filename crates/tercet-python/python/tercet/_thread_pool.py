@@ -24,6 +24,8 @@ _GIFT_SUFFIX = "/gifts"
 # Each of those jobs delays a recipient, so they can replace more than one stalled thread.
 _MAX_GIFT_REPLACEMENT_COUNT = 16
 _GIFT_CHECK_INTERVAL_SECONDS = 0.5
+# One job that waits for long must not starve its traffic class afterwards.
+_MAX_CHARGE_SECONDS = 0.25
 
 _logger = logging.getLogger("tercet")
 # In a thread of a pool: its `scheduler`, and whether its job `is_stalled`.
@@ -33,6 +35,8 @@ _thread_state = threading.local()
 class _Job(NamedTuple):
     run: Callable[[], object]
     is_delaying_gift: Callable[[], bool]
+    # The name and the weight of its traffic class, if the node has any.
+    weighted_class: tuple[str, int] | None
 
 
 class ThreadPool:
@@ -48,11 +52,18 @@ class ThreadPool:
         weakref.finalize(self, self._scheduler.admitted_jobs.put, None).atexit = False
         _open_pools.add(self)
 
-    def submit(self, caller: str, job: Callable[[], object], is_delaying_gift: Callable[[], bool]) -> None:
+    def submit(
+        self,
+        caller: str,
+        job: Callable[[], object],
+        is_delaying_gift: Callable[[], bool],
+        weighted_class: tuple[str, int] | None = None,
+    ) -> None:
         """Queues `job` behind the other jobs of `caller`. Raises `RuntimeError` if it will never run."""
         if self not in _open_pools:
             raise RuntimeError("the thread pool is shut down")
-        self._scheduler.add_job(caller, _Job(job, is_delaying_gift))
+        key = f"{weighted_class[0]}:{caller}" if weighted_class else caller
+        self._scheduler.add_job(key, _Job(job, is_delaying_gift, weighted_class))
 
     def shutdown(self, *, wait: bool) -> None:
         """Refuses later jobs and, if `wait` is true, waits for earlier ones."""
@@ -66,7 +77,10 @@ class ThreadPool:
 
 
 class _Scheduler:
-    """Admits the jobs of different callers in turn. The threads refer only to this part of the pool."""
+    """Admits the jobs of traffic classes by weight, and those of a class's callers in turn.
+
+    The threads refer only to this part of the pool.
+    """
 
     def __init__(self, max_thread_count: int, replaces_stalled_threads: bool) -> None:
         self.admitted_jobs = queue.SimpleQueue[tuple[str, _Job, bool] | None]()
@@ -81,11 +95,15 @@ class _Scheduler:
         self._replacement_count = 0
         self._thread_count = 0
         self._is_watching_gifts = False
+        # The thread time that each traffic class has used, over its weight, and the least that a waiting class has.
+        self._virtual_times: dict[tuple[str, int] | None, float] = {}
+        self._clock = 0.0
 
     def add_job(self, caller: str, job: _Job) -> None:
         with self._condition:
             if self._thread_count == 0:
                 self._start_thread()
+            self._virtual_times[job.weighted_class] = max(self._virtual_times.get(job.weighted_class, 0), self._clock)
             jobs = self._waiting_jobs.setdefault(caller, deque())
             jobs.append(job)
             self._admit_jobs()
@@ -133,6 +151,7 @@ class _Scheduler:
     def _admit_jobs(self) -> None:
         while choice := self._choose_caller():
             caller, is_replacement = choice
+            self._clock = max(self._clock, self._get_virtual_time(caller))
             jobs = self._waiting_jobs.pop(caller)
             self.admitted_jobs.put((caller, jobs.popleft(), is_replacement))
             if jobs:
@@ -147,7 +166,8 @@ class _Scheduler:
     def _choose_caller(self) -> tuple[str, bool] | None:
         """Returns the next caller, and whether its job replaces a stalled one."""
         if free_count := self._max_thread_count - self._admitted_count + self._replacement_count:
-            for caller in self._waiting_jobs:
+            has_classes = len(self._virtual_times) > 1
+            for caller in sorted(self._waiting_jobs, key=self._get_virtual_time) if has_classes else self._waiting_jobs:
                 if self._admitted_counts[caller] < _THREADS_PER_FREE_THREAD * free_count:
                     return caller, False
         if self._replacement_count < min(self._stalled_count, _MAX_TOTAL_THREAD_COUNT - self._max_thread_count):
@@ -157,6 +177,9 @@ class _Scheduler:
                 ):
                     return caller, True
         return None
+
+    def _get_virtual_time(self, caller: str) -> float:
+        return self._virtual_times[self._waiting_jobs[caller][0].weighted_class]
 
     def _start_thread(self) -> None:
         threading.Thread(target=self._run_jobs, name="tercet-handler", daemon=True).start()
@@ -169,6 +192,7 @@ class _Scheduler:
             _thread_state.is_stalled = False
             if self._replaces_stalled_threads:
                 start_stall_detection()
+            weighted_class, start_time = job.weighted_class, time.monotonic()
             try:
                 job.run()
             except BaseException:
@@ -176,6 +200,9 @@ class _Scheduler:
                     _logger.exception("a handler thread could not report the outcome of a call")
             del admitted, job  # Releases the call's object.
             with self._condition:
+                if weighted_class:
+                    duration = min(time.monotonic() - start_time, _MAX_CHARGE_SECONDS)
+                    self._virtual_times[weighted_class] += duration / weighted_class[1]
                 self._stalled_count -= _thread_state.is_stalled
                 self._replacement_count -= is_replacement
                 self._admitted_count -= 1

@@ -4,8 +4,9 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tercet_check::{CallId, Event, ReferenceId};
-use tercet_proto::{ForeignGift, Gift, Grant, OutgoingMessage, ReferenceError, RevokerId, fuzzing};
+use tercet_proto::{ForeignGift, Gift, GiftClasses, Grant, OutgoingMessage, ReferenceError, RevokerId, fuzzing};
 
+use super::CLASS_NAMES;
 use super::call::METHODS;
 use super::reference::Origin;
 use super::{Application, Task};
@@ -49,6 +50,15 @@ impl Application {
         }
         if world.random.draw_bool(world.scenario.program.revocation) {
             gift.revokers = self.attach_revokers(world, source.name, name);
+        }
+        // The name decides, so that classes take no random number from the rest of the program.
+        if let Some(class) = CLASS_NAMES.get(name.0 as usize % 3).filter(|_| source.may_select_class()) {
+            let mut classes = GiftClasses::default();
+            classes.select_class(class);
+            if self.endpoint.reference(source.id).check_classes(&classes).is_ok() {
+                world.timeline.count_variant("gift", &format_args!("SelectedClass"));
+                gift.classes = Some(classes.into());
+            }
         }
         gift
     }

@@ -22,6 +22,9 @@ use self::reference::HeldReference;
 use crate::ledger::Operation;
 use crate::simulation::World;
 
+/// The traffic classes of a process that has any.
+pub const CLASS_NAMES: [&str; 2] = ["interactive", "batch"];
+
 /// The number of messages in a run after which the programs make no further calls.
 const MAX_MESSAGES: usize = 400;
 

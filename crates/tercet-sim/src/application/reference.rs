@@ -3,9 +3,10 @@
 use std::task::Poll;
 
 use tercet_check::{Event, ObjectId};
-use tercet_proto::{ReferenceError, ReferenceId, ReferenceState, SessionError, Uri};
+use tercet_proto::{Gift, GiftClasses, ReferenceError, ReferenceId, ReferenceState, SessionError, Uri};
 
 use super::Application;
+use super::CLASS_NAMES;
 use crate::ledger::{Detail, Operation, to_gift_id};
 use crate::simulation::World;
 
@@ -23,6 +24,11 @@ pub struct HeldReference {
 impl HeldReference {
     pub fn is_pending(&self) -> bool {
         self.state == State::Pending
+    }
+
+    /// Whether the host allows its holder to select any class that it has.
+    pub fn may_select_class(&self) -> bool {
+        self.is_confirmed() && matches!(self.origin, Origin::LocalObject | Origin::Uri)
     }
 
     pub fn is_confirmed(&self) -> bool {
@@ -49,7 +55,10 @@ impl Application {
     pub fn publish_object(&mut self, world: &mut World) {
         let (index, object) = self.create_object(world);
         let id = self.references[index].id;
-        self.endpoint.publish(PUBLISHED_NAME, id.into()).expect("a local object can be published");
+        let mut classes = GiftClasses::default();
+        classes.allow_classes(CLASS_NAMES.map(str::to_owned).into());
+        let classes = self.endpoint.get_classes().is_enabled().then(|| classes.into());
+        self.endpoint.publish(PUBLISHED_NAME, Gift { classes, ..id.into() }).expect("a local object can be published");
         world
             .ledger
             .published_objects

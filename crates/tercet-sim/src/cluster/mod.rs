@@ -1,5 +1,7 @@
 //! Runs a workload on complete nodes, with their drivers, on one thread with paused time and simulated sockets.
 
+#[cfg(test)]
+mod classes;
 mod congestion;
 #[cfg(test)]
 mod cpu_overload;

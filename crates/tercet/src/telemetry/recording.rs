@@ -11,7 +11,8 @@ impl Node {
     ///
     /// Each size becomes a gauge, such as `tercet_sessions`, and each counter a counter, such as
     /// `tercet_calls_handled_total`, with the node's name as the label `node`. The slowest hosts have gauges such as
-    /// `tercet_peer_call_latency_seconds`, with the label `peer`. Call this before each scrape, or set
+    /// `tercet_peer_call_latency_seconds`, with the label `peer`, and each traffic class has metrics such as
+    /// `tercet_class_calls_handled_total`, with the label `class`. Call this before each scrape, or set
     /// [`metrics_interval`](crate::NodeBuilder::metrics_interval), which also records the histograms
     /// `tercet_call_duration_seconds` and `tercet_handler_duration_seconds` by `interface`, `method` and `outcome`,
     /// and `tercet_phase_duration_seconds` by `operation` and [`phase`](crate::TimingPhase).
@@ -28,6 +29,20 @@ impl Node {
             let name = format_metric_name(&field) + "_total";
             describe_counter!(name.clone(), format!("tercet::Counters::{field}"));
             counter!(name, &labels).absolute(value);
+        }
+        for (class, entry) in statistics.classes.iter() {
+            let labels = [labels[0].clone(), ("class", class.clone())];
+            for (field, value) in list_integer_fields(entry) {
+                let name = format_metric_name(&format!("class_{field}"));
+                let description = format!("tercet::ClassStatistics::{field}");
+                if field.ends_with("_count") {
+                    describe_gauge!(name.clone(), description);
+                    gauge!(name, &labels).set(value as f64);
+                } else {
+                    describe_counter!(name.clone() + "_total", description);
+                    counter!(name + "_total", &labels).absolute(value);
+                }
+            }
         }
         let (telemetry, peers) = (&self.shared().settings.telemetry, self.peers());
         telemetry.release_metrics.lock().record(self.name(), &peers);

@@ -189,3 +189,35 @@ async fn statistics_count_each_class() {
     assert_eq!(batch, Default::default());
     assert!(fixture.scheduler.statistics().classes.is_empty());
 }
+
+/// K255.
+#[tokio::test]
+#[should_panic(expected = "the classes have shared the thread equally")]
+async fn work_after_the_first_wait_is_shared_by_weight() {
+    #[tercet::interface]
+    trait Task {
+        /// Returns its part of 900 steps.
+        async fn run_steps(&self) -> usize;
+    }
+
+    struct Steps(tokio::sync::Barrier, Semaphore);
+
+    impl Task for Steps {
+        async fn run_steps(&self) -> usize {
+            self.0.wait().await;
+            let mut step_count = 0;
+            while self.1.try_acquire().map(|permit| permit.forget()).is_ok() {
+                step_count += 1;
+                tokio::task::yield_now().await;
+            }
+            step_count
+        }
+    }
+
+    let Fixture { host, scheduler, .. } = Fixture::start(Features::empty()).await;
+    let object = TaskRef::new(&host, Steps(tokio::sync::Barrier::new(2), Semaphore::new(900)));
+    let interactive = connect(&scheduler, &host, &object.select_class("interactive")).await;
+    let batch = connect(&scheduler, &host, &object.select_class("batch")).await;
+    let (step_count, _) = tokio::try_join!(interactive.run_steps(), batch.run_steps()).unwrap();
+    assert!(step_count > 700, "the classes have shared the thread equally: step_count={step_count}");
+}

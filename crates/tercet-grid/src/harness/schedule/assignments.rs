@@ -59,9 +59,10 @@ impl<'a> BaseGenerator<'a> {
         if epoch != self.hot_set.epoch {
             self.hot_set = HotSet::new(self.plan, epoch);
         }
+        let id = rng.random();
         let job = Job {
-            id: rng.random(),
-            class: Class::Base,
+            id,
+            class: self.plan.workload.select_class(id).map_or(Class::Base, |index| Class::Weighted(index as u32)),
             start_us: (self.time_s * 1e6) as u64,
             duration_us: (jobs.duration_s.sample(rng) * 1e6) as u64,
             activity: if rng.random_bool(jobs.idle_job_share) { Activity::Idle } else { Activity::Busy },

@@ -80,6 +80,9 @@ impl Scheduler {
             let gift = reference.give(worker.name);
             let mut remote =
                 if is_output || has_blob { reference.remote.clone() } else { make_read_only(reference, gift.id) };
+            if let Class::Weighted(index) = assignment.job.class {
+                remote = remote.select_class(&driver.workload().classes[index as usize].name);
+            }
             if let Some(revocations) = &mut revocations {
                 let revoker;
                 (remote, revoker) = remote.revocable();

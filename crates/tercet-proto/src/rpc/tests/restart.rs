@@ -540,3 +540,29 @@ fn take_no_round_trip_from_a_handshake_that_has_waited_for_the_successor() {
     }
     assert_eq!(cluster.endpoints[CALLER].list_peers()[0].round_trip_us, 0);
 }
+
+#[test]
+fn keep_traffic_classes_in_tokens_and_inherited_certificates() {
+    let (mut cluster, reference) = Cluster::new(&Config::from_toml("traffic_classes = { b = 2, c = 3 }").unwrap());
+    let [first_gift, second_gift] = ["b", "c"].map(|name| {
+        let mut classes = GiftClasses::default();
+        classes.select_class(name);
+        Gift { classes: Some(classes.into()), ..reference.into() }
+    });
+    let (restored, certificate) = (cluster.give_reference(&first_gift), cluster.sign_gift(&second_gift));
+    cluster.suspend_holders(true);
+    let record = HandoverRecord::from_bytes(&cluster.stop_host()).unwrap();
+    // Each class has another index at the successor.
+    cluster.replace_host(&Config::from_toml("traffic_classes = { a = 1, b = 2, c = 3 }").unwrap(), Some(&record));
+    cluster.endpoints[HOST].inherit(record).unwrap();
+    let inherited = cluster.redeem_certificate(&certificate).unwrap();
+    cluster.run_for(SECOND);
+    cluster.finish_loads();
+    let later = cluster.give_reference(&second_gift);
+    for (id, expected) in [(restored, "b"), (inherited, "c"), (later, "c")] {
+        cluster.endpoints[CALLEE].reference(id).start_call(create_call(vec![0])).unwrap();
+        cluster.run_for(SECOND / 10);
+        let class = cluster.answer_requests(HOST)[0].class;
+        assert_eq!(cluster.endpoints[HOST].get_classes().get_name(class), expected);
+    }
+}

@@ -50,7 +50,10 @@ impl Cluster {
         network.endpoints[HOST].set_stored_state(state.clone());
         let mut cluster = Self { network, state, file, start_count: 0 };
         let object = cluster.create_object();
-        let uri = cluster.endpoints[HOST].publish("object", object.into()).unwrap();
+        let mut classes = GiftClasses::default();
+        classes.allow_classes(cluster.endpoints[HOST].0.tables.config.traffic_classes.keys().cloned().collect());
+        let uri =
+            cluster.endpoints[HOST].publish("object", Gift { classes: Some(classes.into()), ..object.into() }).unwrap();
         let reference = cluster.endpoints[CALLER].connect(&uri);
         cluster.run_for(SECOND);
         (cluster, reference)

@@ -306,7 +306,12 @@ impl Receivers {
             return Err("stream data exceeds its credit or length");
         }
         if payload.state == PayloadState::Announced {
-            match self.admit_uncredited(context, channel, payload.kind, payload.length) {
+            let (kind, length) = (payload.kind, payload.length);
+            // Extra credit would let the sender bypass the weights of traffic classes.
+            if context.report_class(Incoming, *class) {
+                self.payloads.send_extra_credit(context, 0);
+            }
+            match self.admit_uncredited(context, channel, kind, length) {
                 Ok(()) => {}
                 Err(_) if can_preempt(context) => {
                     self.preempt_payloads(context, channel);
@@ -379,6 +384,7 @@ impl Receivers {
             && credit > INITIAL_CREDIT_BYTES + self.payloads.extra_credit
             && can_preempt(context)
             && !context.account.has_node_waiters()
+            && !context.report_class(Incoming, class)
         {
             self.payloads.send_extra_credit(context, credit - INITIAL_CREDIT_BYTES);
         }
@@ -496,7 +502,7 @@ impl Receivers {
             let Some(payload) = receiver.payload.take() else { return };
             self.payloads.queues[payload.kind as usize].channels.insert(channel);
             let payload = Some(Payload { bytes: Vec::new(), state, ..payload });
-            *receiver = Receiver { id: receiver.id, payload, ..Receiver::default() };
+            *receiver = Receiver { id: receiver.id, class: receiver.class, payload, ..Receiver::default() };
         });
     }
 
