@@ -566,3 +566,25 @@ fn keep_traffic_classes_in_tokens_and_inherited_certificates() {
         assert_eq!(cluster.endpoints[HOST].get_classes().get_name(class), expected);
     }
 }
+
+/// The successor of a later release must read this record. It is also the seed of the fuzz target.
+#[test]
+fn read_the_stored_record_of_release_0_4_0() {
+    let stored = include_bytes!("../persistence/handover-0.4.0.bin");
+    let record = HandoverRecord::from_bytes(stored).unwrap();
+    let [giver, recipient] = &record.issuers[..] else { panic!("expected two issuers in {record:?}") };
+    assert_eq!((giver.redeemed_serials.len(), giver.revoked_revokers.len(), record.count_tickets()), (1, 1, 2));
+    assert_eq!((recipient.exports[0].revokers.len(), recipient.broken_exports.len()), (1, 1));
+    assert!(record.to_bytes().starts_with(stored));
+}
+
+/// K236.
+#[test]
+fn leave_the_references_of_a_restarting_holder_to_expire() {
+    let (mut cluster, _) = create_cluster();
+    Endpoint::stop_for_restart(&mut [&mut cluster.endpoints[CALLER]], Duration::ZERO);
+    let delay = cluster.run_until(|network| network.endpoints[HOST].statistics().retained_session_count == 1);
+    assert!(delay <= MILLISECOND);
+    cluster.run_for(Config::default().certificate_ttl);
+    assert_eq!(cluster.endpoints[HOST].statistics().retained_session_count, 0);
+}

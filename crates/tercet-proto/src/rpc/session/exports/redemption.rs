@@ -61,7 +61,7 @@ impl Exports {
         };
         let address = ExportAddress { session: issuer.address, number: claims.reference.get_number() };
         let parent = Parent::new(address, claims.fence.end, None);
-        let start_deadline = claims.issued_at.min(context.now()) + start_window.min(claims.ttl);
+        let start_deadline = compute_start_deadline(context, &claims, start_window);
         if !context.link.is_confirmed() {
             context.peer.first_message_bound = context.peer.first_message_bound.max(Some(claims.issued_at));
         }
@@ -80,11 +80,10 @@ impl Exports {
         (claims, mac): (&Claims, &Secret),
         start_window: Duration,
     ) {
-        let start_deadline = claims.issued_at.min(context.now()) + start_window.min(claims.ttl);
         let gift = context.tables.node.redeem_inherited(context.now(), context.config(), claims, mac);
         // Only the presentation that consumes the serial can run a call.
         let is_proof = gift.is_ok();
-        match gift.and_then(|gift| self.start_inherited_redemption(context, reference, claims, gift, start_deadline)) {
+        match gift.and_then(|gift| self.start_inherited_redemption(context, reference, claims, gift, start_window)) {
             Ok(()) => context.link.counters().certificates_accepted += 1,
             Err(error) => {
                 context.link.counters().certificates_refused += 1;
@@ -188,6 +187,11 @@ impl Exports {
             }
         }
     }
+}
+
+/// Returns from when the calls through a certificate wait for an `Accept`.
+pub(super) fn compute_start_deadline(context: &Context, claims: &Claims, start_window: Duration) -> Time {
+    claims.issued_at.min(context.now()) + start_window.min(claims.ttl)
 }
 
 /// Returns the latest expiry of a certificate that the session has issued. The allowance beyond the TTL covers the error

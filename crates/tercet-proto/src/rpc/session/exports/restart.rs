@@ -1,6 +1,8 @@
 //! The host's side of a planned restart in one session: the announcement, the peer's answer, and its part of the record.
 
-use super::redemption::compute_max_expiry;
+use std::time::Duration;
+
+use super::redemption::{compute_max_expiry, compute_start_deadline};
 use super::restoration::name_revoker;
 use super::{Context, Exports};
 use crate::rpc::certificate::Claims;
@@ -109,10 +111,11 @@ impl Exports {
         number: ReferenceNumber,
         claims: &Claims,
         InheritedGift { giver_quota, target }: InheritedGift,
-        start_deadline: Time,
+        start_window: Duration,
     ) -> Result<(), ReferenceError> {
         let (object_key, rights) = target?;
         let request = RestoreRequest::new(context, number, object_key, rights, &giver_quota)?;
+        let start_deadline = compute_start_deadline(context, claims, start_window);
         self.insert(context, number, Source::Certificate, Some(&giver_quota))?.set_inherited(start_deadline);
         if !context.link.is_confirmed() {
             context.peer.first_message_bound = context.peer.first_message_bound.max(Some(claims.issued_at));
