@@ -39,6 +39,17 @@ fn references_to_persistent_objects_survive_restarts() {
     }
 }
 
+/// These seeds have no other fault.
+#[test]
+fn planned_restarts_fail_no_operation() {
+    let run_seed = |index| tercet_sim::run_cluster(generate_plan(Scenario::Restarts, [5, 25][index as usize], 4, 6));
+    let report = tercet_sim::run_seeds(0..2, 2, 1, run_seed);
+    assert_eq!(report.failures, [].into());
+    for name in ["operations that no restart may fail", "planned restarts: records taken"] {
+        assert!(report.coverage.get(name).is_some_and(|&count| count > 0), "no seed reached {name:?}");
+    }
+}
+
 #[test]
 fn overloaded_host_keeps_its_goodput() {
     assert_run_passes(generate_plan(Scenario::Overload, 1, 20, 4), &["calls not executed", "Call: must succeed"]);

@@ -16,7 +16,7 @@ A holder waits for no timer and does no public-key work. The simulator found no 
 | How does the host know that it is ready? | A scan of the sessions that ends at the first busy one. | Counters in each session's load, which every call of every node would update. |
 | What if the loader fails? | The holder presents its token again, after 0.1 to 5 s, until that expires. | Repeating the load in the host. It would need a limit on time, since it cannot see that the holder has left, and the reference would then break after all. |
 
-Without a record, first messages with a certificate get no `Retry`: they are what the host waits for.
+Without a record, only lookups get `Retry`. The host waits for the certificates, and those can wait for a restoration's handshake.
 
 `Restore` does not travel in the first message. That would save one of the three round trips, and was not tried.
 

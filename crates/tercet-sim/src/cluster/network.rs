@@ -84,6 +84,12 @@ impl Network {
         }
     }
 
+    /// A process without the state directory waits for no lock, and would answer beside a predecessor that still serves.
+    pub fn is_address_in_use(&self, node: usize) -> bool {
+        let Machine { port, stored_port, .. } = &self.machines[node];
+        self.restarts.has_planned_restarts && port.strong_count() > 0 && stored_port.is_none()
+    }
+
     /// The port is open until the result is dropped.
     pub fn open_port(&mut self, node: usize, socket_count: usize) -> Arc<Mutex<Port>> {
         let shared_port = self.machines[node].stored_port.take().unwrap_or_default();

@@ -92,6 +92,9 @@ impl fmt::Debug for Process {
 
 impl Platform for Process {
     fn bind(&self, address: Option<SocketAddr>, _: usize, _: &Config) -> io::Result<Sockets> {
+        if self.network.lock().is_address_in_use(self.node) {
+            return Err(io::ErrorKind::AddrInUse.into());
+        }
         let port = self.network.lock().open_port(self.node, self.settings.partition_count);
         (*self.port.lock(), *self.restart_step.lock()) = (Arc::downgrade(&port), None);
         let create_socket = |partition| {

@@ -30,6 +30,12 @@ pub struct Gift {
     dependencies: Dependencies,
 }
 
+impl Gift {
+    pub fn is_certificate(&self) -> bool {
+        matches!(self.carrier, Carrier::Certificate(_))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 enum Carrier {
     Reference(ServiceRef),

@@ -15,6 +15,8 @@ use super::service::{COMPUTE_DURATION, ObjectKind, Work, verify_stream};
 use super::{Application, restarts, stampede};
 use crate::content::{KIB, slice_content};
 
+/// A certificate can outlast two planned restarts.
+const MAX_REDEMPTION_DELAY: Duration = Duration::from_secs(8);
 /// The mean time between two jobs of a worker.
 const JOB_INTERVAL: Duration = Duration::from_secs(3);
 /// The timeout of a client's calls.
@@ -106,6 +108,14 @@ async fn revoke_gift(holder: Arc<Holder>, gift: GiftId, revoker: Revoker) {
 
 /// Starts to use a gift, before its confirmation.
 pub fn start_job(application: &Arc<Application>, gift: Gift) {
+    if gift.is_certificate() && application.plan.restarts.delays_certificates() {
+        let (delay, job) = (application.random().draw_delay(MAX_REDEMPTION_DELAY), application.clone());
+        return application.spawn_task(async move { (sleep(delay).await, receive_job(&job, gift)) });
+    }
+    receive_job(application, gift);
+}
+
+fn receive_job(application: &Arc<Application>, gift: Gift) {
     let holder = Holder::receive(application, gift);
     match application.plan.nodes[application.index].role {
         _ if application.plan.scenario == Scenario::Stampede => application.spawn_task(stampede::run_job(holder)),

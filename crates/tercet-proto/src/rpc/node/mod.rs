@@ -108,7 +108,7 @@ impl NodeState {
     ) -> Option<Authorization> {
         let identifier = CredentialIdentifier::decode_exact(identifier).ok()?;
         let restart_delay =
-            restart.compute_retry_delay(now, matches!(identifier, CredentialIdentifier::Certificate(_)));
+            restart.compute_retry_delay(now, matches!(identifier, CredentialIdentifier::Publication(_)));
         let create_authorization = |key, class, giver| Authorization {
             key,
             class,

@@ -46,9 +46,9 @@ impl Restart {
 
     /// Returns the delay in the `Retry` that answers a first message, which should reach the successor instead. It grows
     /// with the suspension, so that the copies are few.
-    pub fn compute_retry_delay(&self, now: Time, is_certificate: bool) -> Option<Duration> {
-        // Without a record, the successor would refuse a certificate.
-        let suspension = self.get_suspension().filter(|suspension| suspension.has_record || !is_certificate)?;
+    pub fn compute_retry_delay(&self, now: Time, is_lookup: bool) -> Option<Duration> {
+        // Without a record, the successor would refuse a certificate, and one may wait for the handshake of a restoration.
+        let suspension = self.get_suspension().filter(|suspension| suspension.has_record || is_lookup)?;
         Some(((now - suspension.started_at) / 2).clamp(TIMER_GRANULARITY, PROBE_INTERVAL / 4))
     }
 }

@@ -8,7 +8,6 @@ use tercet::{Grant, ReferenceState, Revoker};
 use tercet_check::{Event, GiftId};
 use tokio::time::sleep;
 
-use super::RestartPlan;
 use crate::content::KIB;
 use crate::workload::Application;
 use crate::workload::holder::{GiftKind, Holder};
@@ -152,12 +151,11 @@ pub(super) fn pass_gift(holder: &Arc<Holder>) {
     // A step of the wall clock changes the lifetime of a restored grant.
     let has_lifetimes = !application.plan.restarts.has_clock_steps();
     let choice = application.random().draw_integer(0..=19);
-    let RestartPlan { is_faultless, lacks_records, has_planned_restarts, .. } = application.plan.restarts;
+    let restarts = &application.plan.restarts;
     let kind = match choice {
-        // Only a successor with the record accepts a certificate that outlasts the suspension.
-        10 | 12..16 if is_faultless && lacks_records => GiftKind::Plain,
-        12..16 if has_planned_restarts => GiftKind::Lazy,
-        16 if has_planned_restarts && recipient != application.index => GiftKind::Certificate,
+        10 if restarts.is_faultless && !restarts.delays_certificates() => GiftKind::Plain,
+        12..14 if restarts.delays_certificates() => GiftKind::Lazy,
+        14..17 if restarts.has_planned_restarts && recipient != application.index => GiftKind::Certificate,
         0..8 => GiftKind::Revocable,
         8 if has_lifetimes => GiftKind::Restricted(Grant::new().lifetime(Duration::from_secs(4))),
         9 => GiftKind::Restricted(Grant::new().no_onward_gifts()),

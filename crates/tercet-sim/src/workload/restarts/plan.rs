@@ -69,6 +69,11 @@ impl RestartPlan {
         !self.clock_offsets.is_empty()
     }
 
+    /// Only a successor with the record accepts a certificate that outlasts the suspension.
+    pub fn delays_certificates(&self) -> bool {
+        self.has_planned_restarts && !(self.is_faultless && self.lacks_records)
+    }
+
     pub fn find_directory(&self, process: NodeName) -> Directory {
         process.incarnation.checked_sub(1).map_or(Directory::Original, |index| self.directories[index as usize])
     }
