@@ -2,6 +2,7 @@
 
 use std::{fs::File, io, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
 
+use parking_lot::Mutex;
 use tercet::{FileOptions, Node};
 use tercet_blob::{BlobConfig, BlobError, Blobs, Storage};
 
@@ -10,18 +11,23 @@ use crate::{
     command::write_input,
     error::is_unsupported,
     expiring_cache::{ExpiringCache, MAX_ENTRY_COUNT},
-    job_directory::JobDirectory,
+    job_directory::{JobDirectory, KeptFile},
     run_blocking,
     shard::{ShardRef, allow_verification},
 };
 
-/// Keeps the file of the job that has fetched an input open, also after that job's directory is removed.
-///
-/// That job's command can modify it, so each later use verifies it.
+/// Keeps the files of large inputs after their jobs. A command can modify its inputs, so each later use verifies them.
 pub struct InputCache {
     pub blobs: Blobs,
-    /// Each file has its BLAKE3 digest.
-    files: ExpiringCache<Digest, (Arc<InputFile>, Digest)>,
+    files: ExpiringCache<Digest, CachedInput>,
+}
+
+struct CachedInput {
+    /// The file that was fetched. It is copied for a job that finds no idle file.
+    fetched_file: Arc<InputFile>,
+    blake3_digest: Digest,
+    /// The files of finished jobs.
+    idle_files: Arc<Mutex<Vec<KeptFile>>>,
 }
 
 impl InputCache {
@@ -47,21 +53,19 @@ impl InputCache {
                 has_fetched = true;
                 self.fetch_file(directory, path, digest, shard).await
             };
-            let (file, blake3_digest) = match cell.get_or_try_init(fetch_file).await {
-                Ok(_) if has_fetched => return Ok(true),
-                Ok(entry) => entry,
+            let input = match cell.get_or_try_init(fetch_file).await {
+                Ok(input) => input,
                 Err(FetchError::Unsupported) => return Ok(false),
                 Err(FetchError::Failed(error)) => return Err(error),
             };
-            let data = FileOptions::new().immutable(true).create_stream(file.reader.clone())?;
-            match directory.fill_input(path, blake3_digest.verify_stream(data)).await {
-                Err(BuildError::Unavailable(_)) => self.files.remove_cell(&digest, &cell),
-                result => return result.map(|()| true),
+            if has_fetched || input.reuse_file(directory, path).await? {
+                return directory.keep_input(path, Arc::downgrade(&input.idle_files)).await.map(|()| true);
             }
+            self.files.remove_cell(&digest, &cell);
         }
     }
 
-    /// Closes the files that no job is reading or writing, which frees the disk space of those of finished jobs.
+    /// Closes and removes the files that no job is reading or writing, which frees the disk space of those of finished jobs.
     pub fn release_files(&self) {
         self.files.clear();
         self.blobs.stop_serving();
@@ -73,7 +77,7 @@ impl InputCache {
         path: &JobPath,
         digest: Digest,
         shard: &ShardRef,
-    ) -> Result<(Arc<InputFile>, Digest), FetchError> {
+    ) -> Result<CachedInput, FetchError> {
         let blob = match allow_verification(shard, digest).share(digest).await {
             Err(error) if is_unsupported(&error) => return Err(FetchError::Unsupported),
             result => result.map_err(BuildError::from)?.map_err(BuildError::into_remote)?,
@@ -91,12 +95,31 @@ impl InputCache {
         }
         match fetch.write_to(file.clone()).await {
             Ok(description) if description.length == digest.size => {
-                Ok((file, Digest { function: HashFunction::Blake3, hash: *description.hash.as_bytes(), ..digest }))
+                let blake3_digest =
+                    Digest { function: HashFunction::Blake3, hash: *description.hash.as_bytes(), ..digest };
+                Ok(CachedInput { fetched_file: file, blake3_digest, idle_files: Arc::default() })
             }
             Err(error) if error.is_transient() || matches!(error, BlobError::Io(_)) => {
                 Err(BuildError::from(error).into())
             }
             _ => Err(FetchError::Unsupported),
+        }
+    }
+}
+
+impl CachedInput {
+    /// Moves an idle file to `path`, or else copies the fetched one. Returns false if that has been modified.
+    async fn reuse_file(&self, directory: &Arc<JobDirectory>, path: &JobPath) -> Result<bool> {
+        let take_idle_file = || self.idle_files.lock().pop();
+        while let Some(file) = take_idle_file() {
+            if directory.adopt_input(path, file, self.blake3_digest).await {
+                return Ok(true);
+            }
+        }
+        let data = FileOptions::new().immutable(true).create_stream(self.fetched_file.reader.clone())?;
+        match directory.fill_input(path, self.blake3_digest.verify_stream(data)).await {
+            Err(BuildError::Unavailable(_)) => Ok(false),
+            result => result.map(|()| true),
         }
     }
 }

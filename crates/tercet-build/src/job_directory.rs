@@ -7,10 +7,13 @@ use std::{
     io,
     os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Weak},
+    time::SystemTime,
 };
 
+use parking_lot::Mutex;
 use rustix::io::Errno;
+use tempfile::TempPath;
 use tercet::ByteStream;
 use tokio::io::AsyncReadExt;
 
@@ -29,12 +32,31 @@ pub struct JobDirectory {
     job: Arc<Job>,
     /// Counts this directory for its worker, until its removal has ended.
     token: Arc<()>,
+    kept_inputs: Mutex<Vec<KeptInput>>,
+}
+
+/// An input file that moves to `destination` when its job has ended, unless the command has replaced or linked it.
+struct KeptInput {
+    path: PathBuf,
+    metadata: fs::Metadata,
+    destination: Weak<Mutex<Vec<KeptFile>>>,
+}
+
+/// A former input beside the jobs' directories. It is removed when it is dropped.
+pub struct KeptFile {
+    path: TempPath,
+    _token: Arc<()>,
 }
 
 impl JobDirectory {
     /// Creates the directory of `job` in `parent`, which must be canonical. Its input files are still empty.
     pub async fn create(parent: &Path, job: Arc<Job>, token: Arc<()>) -> Result<Arc<Self>> {
-        let directory = Self { path: parent.join(format!("{:016x}", rand::random::<u64>())), job, token };
+        let directory = Self {
+            path: parent.join(format!("{:016x}", rand::random::<u64>())),
+            job,
+            token,
+            kept_inputs: Mutex::default(),
+        };
         run_blocking(|| directory.create_inputs().map(|()| Arc::new(directory))).await
     }
 
@@ -53,6 +75,27 @@ impl JobDirectory {
             run_blocking(move || Ok(write_input(&directory.resolve_path(&path), &options, 0, &batch)?)).await?;
             is_first_batch = false;
         }
+    }
+
+    /// Adds the input file `path` to `destination` once no process or upload of the job can use it.
+    pub async fn keep_input(&self, path: &JobPath, destination: Weak<Mutex<Vec<KeptFile>>>) -> Result<()> {
+        let path = self.resolve_path(path);
+        let metadata = tokio::fs::symlink_metadata(&path).await?;
+        self.kept_inputs.lock().push(KeptInput { path, metadata, destination });
+        Ok(())
+    }
+
+    /// Replaces the input file `path` with `file` if that has `digest`, and returns whether it has done so.
+    pub async fn adopt_input(self: &Arc<Self>, path: &JobPath, file: KeptFile, digest: Digest) -> bool {
+        let (directory, path) = (self.clone(), path.clone());
+        let adopt_file = move || {
+            let (file, path) = (file, directory.resolve_path(&path));
+            fs::set_permissions(&file.path, path.metadata()?.permissions())?;
+            let reader = File::open(&file.path)?;
+            reader.set_modified(SystemTime::now())?;
+            Ok(Digest::hash_reader(digest.function, reader)? == digest && file.path.persist(path).is_ok())
+        };
+        run_blocking(adopt_file).await.unwrap_or(false)
     }
 
     /// Returns the location of `path` on this machine.
@@ -201,12 +244,25 @@ impl JobDirectory {
 impl Drop for JobDirectory {
     fn drop(&mut self) {
         let (path, token) = (std::mem::take(&mut self.path), self.token.clone());
+        let kept_inputs = std::mem::take(self.kept_inputs.get_mut());
         tokio::task::spawn_blocking(move || {
-            let _token = token;
+            kept_inputs.into_iter().for_each(|input| _ = input.move_file(&path, &token));
             if let Err(error) = remove_tree(&path) {
                 tracing::warn!(?path, %error, "cannot remove the directory of a job");
             }
         });
+    }
+}
+
+impl KeptInput {
+    fn move_file(self, job_directory: &Path, token: &Arc<()>) -> Option<()> {
+        let (destination, metadata) = (self.destination.upgrade()?, self.path.symlink_metadata().ok()?);
+        let describe_file = |file: &fs::Metadata| (file.dev(), file.ino(), file.nlink(), file.len(), file.is_file());
+        (describe_file(&metadata) == describe_file(&self.metadata)).then_some(())?;
+        let path = job_directory.with_file_name(format!("input-{:016x}", rand::random::<u64>()));
+        fs::rename(self.path, &path).ok()?;
+        destination.lock().push(KeptFile { path: TempPath::try_from_path(path).ok()?, _token: token.clone() });
+        Some(())
     }
 }
 

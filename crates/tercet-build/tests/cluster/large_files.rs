@@ -1,6 +1,7 @@
 //! Large inputs and outputs are transferred with `tercet-blob`.
 
 use std::{
+    collections::HashSet,
     fs,
     os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
@@ -93,6 +94,26 @@ async fn worker_reuses_an_input_unless_a_command_has_modified_it() {
     }
     let sent_bytes = run_script("sha256sum < input").await;
     assert!(run_script("sha256sum < input").await - sent_bytes < LENGTH as u64 / 8);
+}
+
+#[tokio::test]
+async fn file_of_a_finished_job_is_moved_to_the_next_with_its_own_mode() {
+    let Fixture { client, cluster, directory } = &Fixture::start().await;
+    let (mut input, _) = upload_large_input(client, LENGTH).await;
+    let log = directory.path().join("inodes");
+    let script = format!("stat -c %i input >> {log:?}; stat -c '%A %h' input | cut -c 1-4,11-; chmod 0 input");
+    let has_kept_file = |index| {
+        let mut files = directory.path().join(format!("worker-{index}/tercet-jobs")).read_dir().unwrap().flatten();
+        files.any(|file| file.path().is_file())
+    };
+    for (is_executable, expected_output) in [(true, "-rwx 1\n"), (false, "-rw- 1\n")] {
+        input.kind = EntryKind::File { blob: input.blob().unwrap(), is_executable };
+        for result in execute_on_each_worker(cluster, &create_job(&script, vec![input.clone()], &[])).await {
+            assert_eq!(result.stdout.digest, hash_text(expected_output));
+        }
+        wait_until(|| has_kept_file(0) && has_kept_file(1)).await;
+    }
+    assert_eq!(HashSet::<_>::from_iter(fs::read_to_string(log).unwrap().lines()).len(), 2);
 }
 
 #[tokio::test]
