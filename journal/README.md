@@ -20,6 +20,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [api-size](decisions/applications/api-size.md) | The API layer lost 370 lines of forwarding. The crates that could replace more of it lose features. |
 | [blob-bindings](decisions/applications/blob-bindings.md) | Both only convert options and errors for `tercet-blob`. Python reports progress by iteration instead of a callback, and the command reuses `--output` and `--timeout` instead of adding options for blobs. Measurements. |
 | [blob-placement](decisions/applications/blob-placement.md) | Blobs are placed by digest, and clients index those that are elsewhere. |
+| [build-blobs-and-takeovers](decisions/applications/build-blobs-and-takeovers.md) | With `tercet-blob`, the shards send 1.2 copies of a 500 MB input to 50 workers, where they sent one for each of 150 jobs. A build with a shared input takes about half the time, and a third of the workers' CPU. The features add about 1,070 lines, and replace few. |
 | [message-streams](decisions/applications/message-streams.md) | Messages are frames on a byte stream. They move about 1.3 times as fast as in tonic, and 1.7 times without field names. |
 | [payload-codec](decisions/applications/payload-codec.md) | `rmp-serde` changed some values, so the codec is our own. |
 | [payload-encoding](decisions/applications/payload-encoding.md) | References and streams are indexes into tables beside the payload. |
