@@ -85,7 +85,8 @@ wait_for_first_start() {
 
 take_over_shards() {
     wait_for_first_start
-    until [[ -e $directory/takeovers.sums ]]; do "$program" restart "$directory/cluster" shard; done
+    "$program" restart "$directory/cluster" shard
+    "$program" restart "$directory/cluster" shard
 }
 
 # A file in place of its directory makes every restart of the shard fail.
