@@ -92,7 +92,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [slowest-jobs](decisions/scheduling/slowest-jobs.md) | A wide job is bound by its worker's main thread. No arrangement of threads gains a tenth more. |
 | [spinning](decisions/scheduling/spinning.md) | The driver polls only between close packets. |
 | [teardown](decisions/scheduling/teardown.md) | Timers and releases run in steps of 64, and the driver reads its socket after each. |
-| [traffic-classes](decisions/scheduling/traffic-classes.md) | A giver names a gift's class in the top 16 bits of its certificate's reference number, so a selection costs no message and no host state. The host shares its threads and its link among classes by start-time fair queueing. |
+| [traffic-classes](decisions/scheduling/traffic-classes.md) | A giver names a gift's class in the top 16 bits of its certificate's reference number, so a selection costs no message and no host state. The host shares its threads and its link among classes by start-time fair queueing. One interactive caller keeps 94% of its rate beside 40 batch workers and 90% beside 400, where it had 3%. |
 | [wide-jobs](decisions/scheduling/wide-jobs.md) | The grid split wide jobs itself. Removed in grid-without-polling, because that is the library's job. |
 | [wide-messages](decisions/scheduling/wide-messages.md) | Offload threads never take the partition's lock, and a wide message leaves in one flight. The worker's CPU is the rest. |
 

@@ -31,6 +31,8 @@ pub(super) struct ClassShare {
     /// Until then, the link belongs to the classes of other partitions.
     pub deferred_until: Time,
     reported_at: [Option<Time>; MAX_CLASSES],
+    /// The heaviest class that has recently had a grant, and the end of that grant.
+    heaviest_grant: (ClassId, Time),
 }
 
 #[derive(Default)]
@@ -105,8 +107,15 @@ impl ClassShare {
         let local_times = classes.exclude(class).iter().map(|other| self.shares.get_virtual_time(other));
         let remote_times = rivals.filter(|demand| demand.class != class).map(|demand| demand.virtual_time);
         self.rival_time = local_times.chain(remote_times).reduce(f64::min);
-        node.clock = node.clock.max(min_time);
-        node.partitions[self.partition_index] = Demand { classes, class, virtual_time, expiry: now + DEMAND_LIFETIME };
+        let mut demand = Demand { classes, class, virtual_time, expiry: now + DEMAND_LIFETIME };
+        // While a heavier class is between two requests, this partition alone uses the link in its place.
+        let (heavier, end) = self.heaviest_grant;
+        if now < end + DEMAND_LIFETIME && self.shares.get_virtual_time(heavier) < virtual_time {
+            (demand.class, demand.virtual_time) = (heavier, self.shares.get_virtual_time(heavier));
+            demand.classes.insert(heavier);
+        }
+        node.clock = node.clock.max(min_time.min(demand.virtual_time));
+        node.partitions[self.partition_index] = demand;
         let has_turn = virtual_time <= min_time + virtual_rate * MAX_LEAD.as_secs_f64();
         self.deferred_until = if has_turn { Time::ZERO } else { now + TIMER_GRANULARITY };
         has_turn
@@ -124,7 +133,12 @@ impl ClassShare {
     }
 
     /// Keeps the partition's demand until its latest grant has passed the link at `end`, and longer if `is_waiting`.
-    pub fn extend_demand(&self, end: Time, is_waiting: bool) {
+    pub fn extend_demand(&mut self, class: ClassId, end: Time, is_waiting: bool) {
+        let (heaviest, previous_end) = self.heaviest_grant;
+        if self.shares.get_weight(class) >= self.shares.get_weight(heaviest) || end > previous_end + 4 * REPORT_INTERVAL
+        {
+            self.heaviest_grant = (class, end);
+        }
         let end = if is_waiting { end + DEMAND_LIFETIME } else { end };
         let mut node = self.node.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(demand) = node.partitions.get_mut(self.partition_index) {
@@ -133,8 +147,17 @@ impl ClassShare {
     }
 
     fn from_parts(shares: WeightedShares, node: Arc<Mutex<NodeDemand>>, partition_index: usize) -> Self {
-        let (partition_counts, rival_time, deferred_until, reported_at) = Default::default();
-        Self { shares, node, partition_index, partition_counts, rival_time, deferred_until, reported_at }
+        let (partition_counts, rival_time, deferred_until, reported_at, heaviest_grant) = Default::default();
+        Self {
+            shares,
+            node,
+            partition_index,
+            partition_counts,
+            rival_time,
+            deferred_until,
+            reported_at,
+            heaviest_grant,
+        }
     }
 
     fn count_partitions(&self, class: ClassId) -> f64 {

@@ -93,7 +93,7 @@ impl FlowOrder {
         self.queues[class.get_index()].age_share.record_grant(byte_count, is_by_age);
         if let Some(share) = &mut self.class_share {
             share.charge_bytes(class, byte_count as isize);
-            share.extend_demand(end, self.length > 0);
+            share.extend_demand(class, end, self.length > 0);
         }
     }
 
