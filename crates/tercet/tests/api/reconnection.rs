@@ -170,8 +170,7 @@ async fn paused_host_is_suspect_and_revocation_ends_in_time() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn handle_leaves_a_suspect_host_for_a_uri_that_it_has_tried_before() -> Result<()> {
     let client = start_node_with(Config { lease_duration: Duration::from_secs(600), ..create_config() }).await;
-    let (sender, mut attempts) = tokio::sync::mpsc::unbounded_channel();
-    let standby = create_builder().peer_filter(move |_| sender.send(()).is_ok()).start().await?;
+    let standby = create_builder().start().await?;
     let primary = create_builder().start_on_thread().await?;
     let barrier = Arc::new(std::sync::Barrier::new(2));
     let uri = Arc::new(Mutex::new(primary.publish("object", &PausableRef::new(&primary, barrier.clone()))?));
@@ -182,7 +181,8 @@ async fn handle_leaves_a_suspect_host_for_a_uri_that_it_has_tried_before() -> Re
 
     let call = reference.pause();
     barrier.wait();
-    attempts.recv().await;
+    // That counts a first message whose URI is not published.
+    wait_until(|| standby.statistics().counters.packets_dropped > 0).await;
     barrier.wait();
     call.await?;
     handle.ready().await?;
