@@ -1,7 +1,7 @@
 # The protocol of a planned restart
 
 **Conclusion.** Holders withhold their calls, the host stops all partitions in one step, and its successor inherits the certificate keys, tickets and clock.
-A holder waits for no timer and does no public-key work. The simulator found no wrong answer, but three ways to fail a gift without a fault.
+A holder waits for no timer and does no public-key work. The simulator found no wrong answer, but five ways to fail a gift without a fault.
 
 ## Choices
 
@@ -22,17 +22,37 @@ Without a record, only lookups get `Retry`. The host waits for the certificates,
 
 ## What the simulator found
 
-In the odd seeds of `restarts`, most of a host's faults are planned restarts. Of 200 seeds, kills hit a restart 119 times, isolations 74 and pauses 21, and each hit every step
-but for a pause of a successor that was inheriting. All failures were in the seeds without other faults, where every operation must succeed.
+In the odd seeds of `restarts`, most of a host's faults are planned restarts. In 4,000 seeds with 18,797 of them, kills hit a restart 2,200 times, isolations 1,303 and pauses 486, each at every step.
+All failures were in the seeds without other faults, where every operation must succeed.
 
 | Seeds | Defect | Fix |
 |---|---|---|
 | 5 of 200 | The gift of a restored reference was never confirmed, unless its giver made another call. The successor knew the position of the previous gift, and no `Skip` followed. This also happened after a crash, where no check required a gift to succeed. | A restoration counts as a gap in the positions. |
 | 4 of 200 | A gift of a reference that was revoked just before the restart failed with `HostRestarted`. | The record has the errors of broken references. |
 | 2 of 800 | After a pause of 1 s, one holder was silent for 3 s, which outlasted the next suspension. Its handshake had waited in the kernel, and became its first round trip. One lost packet then cost three times that. | A handshake of over 250 ms gives no sample. |
+| 1 of 1,000 | Without a record, the certificates of a holder without UDP waited for its restoration's handshake, which got `Retry` while the host waited for those certificates. | Only lookups get `Retry` then. |
+| 1 of 4,000 | One refused certificate failed all that waited for its handshake and named the same incarnation. That inference was right only before certificates were inherited. | It needs the same issuing session and the right recipient. |
+
+Another of those 4,000 seeds, 11735, still fails calls. At 1% loss, a payload of 100 KiB stalled for 1.4 s from before the restart, and outlasted the suspension. The cause of the stall is unknown.
 
 **A wrong guess.** The third looked like a wedged message channel, since the host had confirmed the session and never read a frame of it.
 
-The simulator itself first deadlocked: a power loss dropped the stored port, and with it a connection, under the network's lock.
+The simulator itself first deadlocked: a power loss dropped the stored port, and with it a connection, under the network's lock. It also let a process without a state directory bind
+the address of a predecessor that still served. Its `Reset` then ended a handoff whose calls ran later. A real `bind` fails.
 
 Three runs of 20 s on real processes passed, with 23 planned restarts. Two had no other fault, and none of their 25,550 operations failed.
+
+Of 42 mutations, the simulator catches 14 and unit tests the others. Dropping the inherited sessions from the next record was first not caught in 600 seeds, because no
+certificate lived through two restarts. Recipients now keep some for up to 8 s.
+
+## Cost without restarts
+
+Three runs each of `cargo bench -p tercet --bench instructions`, just before and after the protocol was added, show no difference beyond the noise of a busy machine.
+
+| Instructions | Before | After |
+|---|---|---|
+| Call | 56,303 to 57,132 | 55,199 to 55,217 |
+| Handoff | 163,759 to 164,806 | 160,541 to 160,970 |
+| First contact | 2,554,396 to 2,569,141 | 2,524,565 to 2,576,473 |
+
+A session gains no field outside the box that only named nodes and hosts with a state directory allocate. A held reference gains four fields.

@@ -110,7 +110,9 @@ impl Dial {
 
     /// Returns why the host that has refused this credential would refuse `other` too, if that follows.
     pub fn infer_refusal(&self, other: &Capability, host: Incarnation, host_time: Time) -> Option<ReferenceError> {
-        let (Capability::Certificate(other, _), Origin::Certificate { incarnation, .. }) = (other, self.origin) else {
+        let (Capability::Certificate(other, _), Origin::Certificate { incarnation, issuer, names_this_node, .. }) =
+            (other, self.origin)
+        else {
             return None;
         };
         // Any other incarnation may have started since the refusal.
@@ -118,7 +120,9 @@ impl Dial {
             named if named == host => {
                 (other.first.claims.expiry() <= host_time).then_some(ReferenceError::CertificateExpired)
             }
-            named => (named == incarnation).then_some(ReferenceError::HostRestarted),
+            // A successor may have inherited the certificates of another session, and refuses those of another recipient.
+            named => (names_this_node && (named, other.first.claims.issuer) == (incarnation, issuer))
+                .then_some(ReferenceError::HostRestarted),
         }
     }
 

@@ -588,3 +588,13 @@ fn leave_the_references_of_a_restarting_holder_to_expire() {
     cluster.run_for(Config::default().certificate_ttl);
     assert_eq!(cluster.endpoints[HOST].statistics().retained_session_count, 0);
 }
+
+#[test]
+fn redeem_an_inherited_certificate_that_has_waited_for_a_refused_one() {
+    let (mut cluster, reference) = create_cluster();
+    let [mut foreign, valid] = [(); 2].map(|()| cluster.sign_gift(&reference.into()));
+    foreign.claims.recipient = NodeId::from_bytes([9; 32]);
+    cluster.hand_over();
+    cluster.endpoints[CALLEE].redeem(foreign);
+    assert!(cluster.redeem_certificate(&valid).is_ok());
+}
