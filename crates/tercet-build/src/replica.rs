@@ -66,6 +66,7 @@ pub(crate) struct Replica {
     /// The latest version that enough shards have, so that no client with an earlier map can decide a lookup.
     fenced_version: watch::Sender<MapVersion>,
     repairs: RepairQueue,
+    is_draining: watch::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -90,6 +91,7 @@ impl Replica {
             state: State { has_all_copies: has_all_copies || options.has_new_key, ..State::default() }.into(),
             fenced_version: watch::Sender::default(),
             repairs: RepairQueue::default(),
+            is_draining: watch::Sender::default(),
         });
         let stop_token = CancellationToken::new();
         tokio::spawn(stop_token.clone().run_until_cancelled_owned(replica.clone().run_tasks(options.repair_delay)));
@@ -104,18 +106,18 @@ impl Replica {
                 never = self.persist_map() => match never {},
                 never = self.monitor_successor(repair_delay) => match never {},
                 never = self.serve_repairs() => match never {},
-                () = self.wait_for_drain() => {}
+                () = self.wait_for_drain_state(true) => {}
             }
-            while self.node.check_health() == Health::ShuttingDown {
-                sleep(DRAIN_CHECK_INTERVAL).await;
-            }
+            self.wait_for_drain_state(false).await;
         }
     }
 
-    async fn wait_for_drain(&self) {
-        while self.node.check_health() != Health::ShuttingDown {
+    /// Polls for the whole process, since each other shard can have a call that waits for the drain.
+    async fn wait_for_drain_state(&self, is_draining: bool) {
+        while (self.node.check_health() == Health::ShuttingDown) != is_draining {
             sleep(DRAIN_CHECK_INTERVAL).await;
         }
+        self.is_draining.send_replace(is_draining);
     }
 
     /// Returns this shard's map if it has `version`.

@@ -56,3 +56,24 @@ These were compared on paper; only the chosen ones were built.
   randomized test emptied a shard that had just rejoined, beside an outage. A client's map still had it as joining, and a confirmed blob was
   reported as missing. Only a process that has generated its key now counts as new.
 - A repair for a restarted shard began before the connection to it was back, and sent the copies to the third candidate.
+- A lookup failed at once if the only shard with the latest record stopped before it had copied it (2 of 12 seeds). It now starts again.
+- Each waiting `repair` call polled for a drain every 100 ms. With 400 shards that is 1.6 million wakeups a second, and a repair took 39 and 69 s instead of 19.
+
+## Measurements
+
+`examples/storage_load.rs`, with 4 KiB blobs, on a shared machine with one disk. Each cell has the runs before replication, and then those with it.
+
+| Request | 12 shards, median ms | 12 shards, a second with 32 at once | 400 shards, median ms | 400 shards, a second |
+|---|---|---|---|---|
+| Upload | 1.90, 2.09, 2.40; 4.10, 4.63, 4.83 | 4970, 4561, 4781; 2976, 2180, 2477 | 2.10; 4.98, 4.50, 5.15 | 5178; 2335, 2511, 2553 |
+| Record write | 2.45, 2.83, 2.88; 4.13, 4.69, 4.98 | 3217, 2472, 2820; 2547, 2071, 2285 | 3.00; 6.07, 4.89, 5.26 | 2326; 1869, 1799, 1806 |
+| Blob miss | 0.61, 0.71, 0.84; 0.58, 0.80, 0.71 | 16151, 13385, 15971; 14305, 10959, 13175 | 0.99; 1.13, 1.12, 1.00 | 6278; 8040, 8195, 8400 |
+| Record hit | 0.37, 0.39, 0.43; 0.35, 0.48, 0.41 | 20062, 16117, 18244; 14992, 12887, 15936 | 0.64; 0.62, 0.61, 0.58 | 7331; 8979, 8296, 8677 |
+
+An upload takes two durable writes in turn, on the same disk here. Three losses in turn were repaired in 3.4, 3.5 and 3.6 s with 12 shards (8,500 to 10,300 files
+each), and in 19.2, 19.6 and 19.3 s with 400 (110 to 160 files). The latter is 160,000 pairs of shards on 16 cores, at 0.5 to 0.7 s of CPU a shard. Those 400 use 4.6 to 5.0
+cores while idle, against 0.7, since every pair has a session.
+
+Bazel 7 built 838 actions while one of 12 shards was killed for good, and then had 838 cache hits. 229 of 3,541 blobs had one copy before the repair, and none after it.
+A gateway of 0.3.0 built the same outputs while every shard, worker and scheduler was upgraded in turn. After an upgrade from 0.3.0 or 0.1.0 and the
+loss of a shard, all 838 results were hits.

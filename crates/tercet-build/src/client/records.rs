@@ -17,7 +17,7 @@ use crate::{
     member::abandon_if_suspect,
     placement::{CANDIDATE_COUNT, COPY_COUNT, rank_shards},
     shard::{ShardRef, attach_map_number},
-    shard_map::Authority,
+    shard_map::{Authority, MapVersion},
 };
 
 /// The number of shards that store a record which differs from an earlier one. It outlasts the rollback of all but one.
@@ -33,6 +33,13 @@ pub(crate) struct RecordLookup {
     next_version: u64,
 }
 
+/// The answers that an undecided lookup has had with one map, so that shards which restart in turn do not fail it.
+#[derive(Default)]
+struct Answers {
+    version: MapVersion,
+    copies: HashMap<NodeId, (RecordCopy, Authority)>,
+}
+
 impl Client {
     /// Returns the latest record of `key`. It fails while the shards that answer cannot decide which that is.
     pub async fn read_record(&self, key: Digest) -> Result<Option<Bytes>> {
@@ -46,12 +53,32 @@ impl Client {
 
     /// Reads the copies of `key`. A `retry_period` replaces the longer one of every other operation.
     pub(crate) async fn look_up_record(&self, key: Digest, retry_period: Option<Duration>) -> Result<RecordLookup> {
-        // The clock orders a record after those on shards that have left the map.
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let (mut backoff, start) = (Backoff::default(), Instant::now());
         // A write that ends during the lookup need not be in it.
         let min_version = self.record_versions.lock().get(&key).copied().unwrap_or(0);
-        let (holder_ids, copies): (Vec<_>, Vec<_>) = self
-            .read_copies(key, retry_period)
+        let (mut answers, mut is_first) = (Answers::default(), true);
+        loop {
+            match self
+                .try_lookup(key, min_version, &mut Attempt::start(self, std::mem::take(&mut is_first)), &mut answers)
+                .await
+            {
+                Ok(lookup) => return Ok(lookup),
+                Err(error) if retry_period.is_some_and(|period| start.elapsed() > period) => return Err(error),
+                Err(error) => backoff.wait_after(error).await?,
+            }
+        }
+    }
+
+    async fn try_lookup(
+        &self,
+        key: Digest,
+        min_version: u64,
+        attempt: &mut Attempt<'_>,
+        answers: &mut Answers,
+    ) -> Result<RecordLookup> {
+        // The clock orders a record after those on shards that have left the map.
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let (holder_ids, copies): (Vec<_>, Vec<_>) = Self::read_copies(key, attempt, answers)
             .await?
             .into_iter()
             .filter(|(_, copy)| *copy != RecordCopy::Absent)
@@ -66,7 +93,6 @@ impl Client {
                 && copies.iter().all(|copy| copy.as_record().is_some_and(is_superseded))
         };
         let max_version = latest.map_or(0, |record| record.version).max(min_version);
-        self.cache_version(key, max_version);
         let latest = latest.filter(is_certain);
         if let Some(latest) = latest {
             let latest_copies = holder_ids.iter().zip(&copies).filter(|(_, copy)| copy.as_record() == Some(latest));
@@ -81,6 +107,7 @@ impl Client {
                 }
             }
         }
+        self.cache_version(key, max_version);
         let content = latest.map(|record| record.content.clone());
         Ok(RecordLookup { key, content, holder_ids, next_version: max_version.saturating_add(1).max(now) })
     }
@@ -123,42 +150,31 @@ impl Client {
     }
 
     /// Returns the copies of `key` on enough shards to include its latest confirmed record.
-    async fn read_copies(&self, key: Digest, retry_period: Option<Duration>) -> Result<HashMap<NodeId, RecordCopy>> {
-        let (mut attempt, mut backoff, start) = (Attempt::start(self, true), Backoff::default(), Instant::now());
-        let (mut copies, mut authorities) = (HashMap::new(), HashMap::new());
-        loop {
-            let (map, mut asked_ids) = (attempt.map.clone(), HashSet::new());
-            let is_decided =
-                |authorities: &HashMap<_, Authority>| map.is_decided(key, |id| authorities.get(&id).copied());
-            for mut ids in [map.list_candidates(key), map.list_holders().collect()] {
-                ids.retain(|&id| asked_ids.insert(id));
-                let look_up_record = |_, shard: ShardRef| {
-                    let version = map.version();
-                    async move { Ok(shard.look_up_record(version, key).await?) }
-                };
-                for (id, (copy, authority)) in attempt.ask_shards(ids, look_up_record).await {
-                    copies.insert(id, copy);
-                    authorities.insert(id, authority);
-                }
-                // A shard beyond the candidates can have the original of a restored record, or its replacement.
-                let is_restored = copies.values().any(|copy| matches!(copy, RecordCopy::Restored(_)));
-                if attempt.is_stale() || is_decided(&authorities) && !is_restored {
-                    break;
-                }
-            }
-            if is_decided(&authorities) {
-                return Ok(copies);
-            }
-            let error = attempt.describe_failure(key);
-            if retry_period.is_some_and(|period| start.elapsed() > period) {
-                return Err(error);
-            }
-            backoff.wait_after(error).await?;
-            attempt = Attempt::start(self, false);
-            if attempt.map.version() != map.version() {
-                authorities.clear();
+    async fn read_copies(
+        key: Digest,
+        attempt: &mut Attempt<'_>,
+        answers: &mut Answers,
+    ) -> Result<HashMap<NodeId, RecordCopy>> {
+        let (map, mut asked_ids) = (attempt.map.clone(), HashSet::new());
+        let version = map.version();
+        if answers.version != version {
+            *answers = Answers { version, copies: HashMap::new() };
+        }
+        let is_decided = |answers: &Answers| map.is_decided(key, |id| Some(answers.copies.get(&id)?.1));
+        for mut ids in [map.list_candidates(key), map.list_holders().collect()] {
+            ids.retain(|&id| asked_ids.insert(id));
+            let look_up_record = |_, shard: ShardRef| async move { Ok(shard.look_up_record(version, key).await?) };
+            answers.copies.extend(attempt.ask_shards(ids, look_up_record).await);
+            // A shard beyond the candidates can have the original of a restored record, or its replacement.
+            let is_restored = answers.copies.values().any(|(copy, _)| matches!(copy, RecordCopy::Restored(_)));
+            if attempt.is_stale() || is_decided(answers) && !is_restored {
+                break;
             }
         }
+        if !is_decided(answers) {
+            return Err(attempt.describe_failure(key));
+        }
+        Ok(answers.copies.drain().map(|(id, (copy, _))| (id, copy)).collect())
     }
 
     /// Discards the copy on the shard `id` if it is older than `version`. A failed disk or a shard that has left keeps it.

@@ -76,9 +76,10 @@ impl Replica {
             self.repairs.new_request.notify_one();
             receiver.await
         };
+        let mut is_draining = self.is_draining.subscribe();
         let is_repaired = tokio::select! {
             result = wait_for_repair => result == Ok(true),
-            () = self.wait_for_drain() => false,
+            _ = is_draining.wait_for(|&is_draining| is_draining) => false,
         };
         self.check_map(version)?;
         if is_repaired { Ok(has_all_copies) } else { Err(BuildError::Unavailable("the repair has failed".into())) }
