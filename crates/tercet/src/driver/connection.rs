@@ -31,7 +31,7 @@ pub(crate) struct ConnectionState {
 }
 
 impl ConnectionState {
-    pub(super) fn wake_writer(&self) {
+    pub(crate) fn wake_writer(&self) {
         self.writable.notify_one();
     }
 

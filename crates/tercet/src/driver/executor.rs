@@ -66,7 +66,7 @@ impl Executor {
 
     /// Lets other threads run the task that this thread woke last. Tokio keeps that task in a slot from which it cannot
     /// be stolen, until another one replaces it.
-    pub(super) fn share_woken_task(&self) {
+    pub(crate) fn share_woken_task(&self) {
         if self.thread_count > 1 {
             self.handle.spawn(async {});
         }

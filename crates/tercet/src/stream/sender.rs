@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tercet_proto::{Record, StreamId};
@@ -16,8 +17,9 @@ use crate::StreamError;
 use crate::driver::{Budget, QUANTUM_BYTES, RecordWriter};
 use crate::shared::{Shared, State};
 
-/// A source of smaller chunks, such as a log, is probably pending for longer than a turn of the runtime.
-const MIN_BULK_CHUNK_BYTES: usize = 64 * 1024;
+/// Waking another thread takes about 15 µs. If a chunk takes this long to produce, that thread writes it while the next one is
+/// produced.
+const MIN_PIPELINED_READ: Duration = Duration::from_micros(100);
 
 impl ByteStream {
     /// For the `tercet` command. Returns the same bytes, and a receiver of how their stream ends once it has been sent:
@@ -44,8 +46,8 @@ pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
         has_task: false,
         is_writing_through: false,
         has_woken_connection: false,
-        has_small_chunks: false,
-        has_yielded: false,
+        is_source_slow: false,
+        may_yield: false,
         claimed_capacity: None,
     };
     if let Some(observer) = observer {
@@ -75,11 +77,13 @@ struct Sender {
     has_task: bool,
     /// It has written its latest chunk to the socket itself, and has not notified the driver since.
     is_writing_through: bool,
-    /// No other thread can run that task before this one yields, and a source may block.
+    /// That task must be able to run on another thread, since a source may be slow or block.
     has_woken_connection: bool,
-    has_small_chunks: bool,
-    /// It has kept its capacity for one turn of the runtime since its source became pending.
-    has_yielded: bool,
+    /// See `MIN_PIPELINED_READ`.
+    is_source_slow: bool,
+    /// It has written a part of its latest chunk itself, and keeps its capacity for one turn of the runtime if its source is
+    /// pending.
+    may_yield: bool,
     /// The capacity that it keeps while it yields.
     claimed_capacity: Option<usize>,
 }
@@ -132,6 +136,10 @@ impl Sender {
         self.relay.is_source_pending = false;
         loop {
             let progress = ready!(coop::poll_proceed(context));
+            // If it yielded after the write, its own thread would run the connection's task.
+            if self.is_source_slow && budget.is_exhausted() {
+                return Poll::Ready(Ok(Pause::BudgetExhausted));
+            }
             let capacity = match self.claimed_capacity.take() {
                 Some(capacity) => capacity,
                 None => match ready!(self.poll_write(context.waker(), budget))? {
@@ -144,21 +152,22 @@ impl Sender {
                 return Poll::Ready(Ok(Pause::BudgetExhausted));
             }
             if std::mem::take(&mut self.has_woken_connection) {
-                self.claimed_capacity = Some(capacity);
-                return Poll::Ready(Ok(Pause::Yield));
+                self.shared.runtime.share_woken_task();
             }
             let Self { shared, id, source, unsent, relay, .. } = self;
             let id = *id;
             // A source changes its kind at its end.
             let has_foreign_chunks = source.has_foreign_chunks();
+            let may_pipeline = shared.runtime.thread_count > 1 && (self.may_yield || self.is_source_slow);
+            let start = may_pipeline.then(|| shared.runtime.now());
             let Poll::Ready(chunk) = relay.observe_source(|| source.poll_chunk(context, capacity)) else {
                 // The source may only have yielded, and giving up the capacity costs two passes of the driver.
                 let is_file = matches!(source.get_producer(), Source::File(_));
-                if !(self.has_small_chunks || is_file || std::mem::replace(&mut self.has_yielded, true)) {
+                if std::mem::take(&mut self.may_yield) && !is_file {
                     self.claimed_capacity = Some(capacity);
                     return Poll::Ready(Ok(Pause::Yield));
                 }
-                (relay.is_source_pending, self.has_yielded) = (true, false);
+                relay.is_source_pending = true;
                 // Only a file's read keeps its buffer while it is pending.
                 let held_bytes = if is_file { capacity } else { 0 };
                 // The stream may have ended while the task yielded.
@@ -170,7 +179,8 @@ impl Sender {
             match chunk {
                 Ok(Some(chunk)) => {
                     budget.record_operation(chunk.len());
-                    (self.has_small_chunks, self.has_yielded) = (chunk.len() < MIN_BULK_CHUNK_BYTES, false);
+                    self.is_source_slow = start.is_some_and(|start| shared.runtime.now() - start >= MIN_PIPELINED_READ);
+                    self.may_yield = false;
                     relay.has_new_chunk = true;
                     *unsent = if has_foreign_chunks {
                         shared.chunk_releaser.wrap_chunk(&shared.runtime, chunk)
@@ -202,7 +212,7 @@ impl Sender {
             match ready!(step)? {
                 Step::Write(mut lent_writer, record) => {
                     lent_writer.write_record(shared.runtime.now(), record);
-                    writer = Some(lent_writer);
+                    (writer, self.may_yield) = (Some(lent_writer), true);
                 }
                 Step::Continue => {
                     budget.record_operation(QUANTUM_BYTES);
@@ -237,7 +247,12 @@ impl Sender {
         while !self.unsent.is_empty() {
             ready!(endpoint.stream(id).write_record(&mut self.unsent))?;
             let connection_id = self.has_task.then(|| endpoint.stream(id).find_write_through_connection()).flatten();
-            let write = connection_id.and_then(|id| connections.get_mut(&id)?.poll_record(endpoint));
+            let mut connection = connection_id.and_then(|id| connections.get_mut(&id));
+            if let Some(connection) = connection.take_if(|_| self.is_source_slow) {
+                connection.wake_writer();
+                self.has_woken_connection = true;
+            }
+            let write = connection.and_then(|connection| connection.poll_record(endpoint));
             self.is_writing_through = write.is_some();
             if let Some((writer, record)) = write {
                 return Poll::Ready(Ok(Step::Write(writer, record)));
