@@ -149,6 +149,10 @@ impl StreamContext<'_, '_> {
         let is_bulk = min_length > MAX_SHORT_STREAM_BYTES.into() && bytes.len() >= 2 * MIN_WINDOW_BYTES;
         _ = self.link.schedule().map(|(link, transport)| link.prepare_write(transport, is_bulk));
         self.link.write_channel(channel, bytes);
+    }
+
+    /// Asks for a prompt acknowledgement of the written bytes, if other transfers wait for it.
+    pub(super) fn request_ack(&mut self) {
         if self.is_contended(Direction::Outgoing) {
             _ = self.link.schedule().map(|(link, _)| link.request_ack());
         }
