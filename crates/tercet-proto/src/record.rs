@@ -160,8 +160,12 @@ impl RecordReader {
         }
     }
 
-    /// Returns the channel whose bytes are the only content of the decrypted packets, if there is one.
-    pub(crate) fn find_only_channel(&self) -> Option<ChannelId> {
+    /// Returns the channel whose bytes are the only content of the decrypted packets, if there is one. Ignores less than
+    /// half a record, which is what paced and slow streams send.
+    pub(crate) fn find_bulk_channel(&self) -> Option<ChannelId> {
+        if self.packets.iter().flatten().map(ReceivedPacket::len).sum::<usize>() < MAX_RECORD_DATA_BYTES / 2 {
+            return None;
+        }
         let find_channel = |packet: &Result<_, _>| {
             let Ok(ReceivedPacket::Plaintext(_, plaintext)) = packet else { return None };
             let mut rest = &plaintext[..];

@@ -33,7 +33,7 @@ impl ConnectionHandle<'_> {
     /// [`Endpoint::poll_ready_stream`] is the only poll that cannot wait for the timeout of an earlier one.
     pub fn handle_records(&mut self, reader: &mut RecordReader) -> bool {
         self.partition.run_tasks();
-        let channel = reader.find_only_channel();
+        let channel = reader.find_bulk_channel();
         while self.handle_record(reader) {
             self.partition.run_tasks();
         }
