@@ -219,7 +219,7 @@ pub trait Remote: Clone + Send + Sync + 'static {
             loop {
                 match shared.update(|state| state.endpoint.issue_certificate(&reference.to_gift(), recipient)) {
                     Poll::Ready(result) => return result,
-                    Poll::Pending => reference.wait_until(|handle| handle.poll_host_clock()).await,
+                    Poll::Pending => reference.wait_until(|mut handle| handle.poll_host_clock()).await,
                 }
             }
         }

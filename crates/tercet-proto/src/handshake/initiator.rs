@@ -117,10 +117,9 @@ impl Initiator {
         self.request.payload.is_empty()
     }
 
-    /// Looks for the successor of a host that has stopped at `started_at`. An earlier handshake has found its port closed,
-    /// unless that is now.
-    pub fn expect_successor(&mut self, context: &Context, started_at: Time) {
-        let (is_port_closed, resolve_at) = (started_at < context.now, context.now + SLOW_STEP_INTERVAL);
+    /// Looks for the successor of a host that has stopped at `started_at`. `is_port_closed` is an earlier handshake's result.
+    pub fn expect_successor(&mut self, context: &Context, started_at: Time, is_port_closed: bool) {
+        let resolve_at = context.now + SLOW_STEP_INTERVAL;
         if is_port_closed {
             // A refused dial ends the handshake.
             self.candidates.dials_start_at = resolve_at;

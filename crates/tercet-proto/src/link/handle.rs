@@ -131,6 +131,10 @@ impl LinkHandle<'_> {
         crate::timers::Jitter::add_jitter(&mut self.transport.rng, duration)
     }
 
+    pub fn draw_delay(&mut self, max_delay: Duration) -> Duration {
+        crate::timers::Jitter::draw_delay(&mut self.transport.rng, max_delay)
+    }
+
     /// Lets the handshake run for another `handoff_timeout`.
     pub fn extend_handshake(&mut self) {
         if let State::Connecting(pending) = &mut self.link.state {

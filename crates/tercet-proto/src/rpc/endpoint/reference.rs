@@ -101,7 +101,8 @@ impl<'a> ReferenceHandle<'a> {
     }
 
     /// Pending while a certificate waits for a restoration or a reading of the host's clock. [`Event::ReferenceChanged`] follows.
-    pub fn poll_host_clock(&self) -> Poll<()> {
+    pub fn poll_host_clock(&mut self) -> Poll<()> {
+        self.partition.tables.expedite_restoration(self.id);
         let reference = &self.partition.tables.references[self.id];
         let is_waiting = reference.awaits_host_clock || reference.is_restoring || reference.import.withholds_gifts;
         if is_waiting && reference.error().is_none() { Poll::Pending } else { Poll::Ready(()) }

@@ -91,6 +91,10 @@ pub(in crate::rpc) struct Restoration {
     cause: ReferenceError,
     /// The start of the outage.
     pub started_at: Time,
+    /// Its first handshake waits for its timer, or until something needs the host.
+    pub is_postponed: bool,
+    /// Its latest handshake has found the port closed.
+    pub is_port_closed: bool,
     /// Only its latest timer starts an attempt.
     timer_number: u64,
 }
@@ -169,7 +173,18 @@ impl Tables {
         let restoration = self.restorations.entries.entry(credential.generation).or_insert_with(|| {
             let (references, revokers, suspect_sessions, started_at, timer_number) = Default::default();
             let (credential, quota, cause) = (credential.clone(), quota.cloned(), cause.clone());
-            Restoration { credential, references, revokers, suspect_sessions, quota, cause, started_at, timer_number }
+            Restoration {
+                credential,
+                references,
+                revokers,
+                suspect_sessions,
+                quota,
+                cause,
+                started_at,
+                is_postponed: false,
+                is_port_closed: false,
+                timer_number,
+            }
         });
         if restoration.credential.expiry < credential.expiry {
             restoration.credential = credential.clone();
@@ -180,15 +195,40 @@ impl Tables {
                 _ => Duration::ZERO,
             };
             (restoration.cause, restoration.started_at) = (cause.clone(), self.now.saturating_sub(silence));
-            if restoration.is_planned() && delay.is_zero() {
-                // The handshake starts before any withheld certificate can start another.
-                restoration.timer_number = 0;
-                self.outbox.push(Task::AttemptRestoration(Box::new(credential.generation)));
-            } else {
-                self.schedule_attempt(credential.generation, self.now + delay);
-            }
+            restoration.is_postponed = restoration.is_planned();
+            self.schedule_attempt(credential.generation, self.now + delay);
         }
         self.restorations.entries.get_mut(&credential.generation).expect("it was just inserted")
+    }
+
+    /// Returns a restoration with `host` that has been postponed. The caller must attempt it.
+    #[inline]
+    pub fn take_postponed_restoration(&mut self, host: NodeId) -> Option<HostGeneration> {
+        let first = HostGeneration { host, fingerprint: [0; 8], number: 0 };
+        let entries =
+            self.restorations.entries.range_mut(first..).take_while(|(generation, _)| generation.host == host);
+        let (&generation, restoration) = entries.filter(|(_, restoration)| restoration.is_postponed).last()?;
+        (restoration.is_postponed, restoration.timer_number) = (false, 0);
+        Some(generation)
+    }
+
+    /// Starts a postponed restoration of reference `id`.
+    #[cold]
+    pub fn expedite_restoration(&mut self, id: ReferenceId) {
+        let host = self.references[id].token.as_ref().map(|token| token.credential.generation.host);
+        if let Some(generation) = host.and_then(|host| self.take_postponed_restoration(host)) {
+            self.outbox.push(Task::AttemptRestoration(Box::new(generation)));
+        }
+    }
+
+    /// Starts the postponed restorations that have to deliver the revocation of `revoker`.
+    pub fn expedite_revocation(&mut self, revoker: RevokerId) {
+        for (&generation, restoration) in &mut self.restorations.entries {
+            if restoration.is_postponed && restoration.revokers.iter().any(|&(id, _)| id == revoker) {
+                (restoration.is_postponed, restoration.timer_number) = (false, 0);
+                self.outbox.push(Task::AttemptRestoration(Box::new(generation)));
+            }
+        }
     }
 
     /// Forgets what the application has released. Returns whether anything still waits.
@@ -217,6 +257,7 @@ impl Tables {
             let error = restoration.credential.create_timeout_error(restoration.credential.lifetime);
             return self.fail_restoration(generation, &error);
         }
+        restoration.is_port_closed = is_port_closed;
         let delay = match restoration.is_planned() && is_port_closed {
             true => PLANNED_RETRY_INTERVAL,
             false => outage.clamp(INITIAL_TIMEOUT, RETRY_INTERVAL),

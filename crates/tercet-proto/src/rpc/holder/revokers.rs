@@ -115,6 +115,7 @@ impl Tables {
         }
         let due_at = self.now + self.config.handoff_timeout;
         self.holder_timers.arm(&mut revoker.timer, HolderTimer::Revoker(id), due_at);
+        self.expedite_revocation(id);
         self.report_revocation(id);
     }
 

@@ -289,6 +289,10 @@ impl Partition {
         giving::resolve_deferred_gifts(self, id);
         if self.tables.references[id].is_restoring {
             self.tables.limit_deferred_gifts(id);
+            let reference = &self.tables.references[id];
+            if reference.calls.first_unsent().is_some() || reference.gift_count > 0 {
+                self.tables.expedite_restoration(id);
+            }
         }
         if let Some(error) = self.tables.find_completed_truncation(id) {
             self.break_reference(id, error, ExecutionBound::None);

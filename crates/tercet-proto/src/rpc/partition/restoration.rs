@@ -7,6 +7,7 @@ use crate::rpc::session::imports;
 #[cold]
 pub(super) fn attempt_restoration(partition: &mut Partition, generation: HostGeneration) {
     if let Some(restoration) = partition.tables.restorations.entries.get_mut(&generation) {
+        restoration.is_postponed = false;
         let is_suspect = |key| partition.sessions.get(key).is_some_and(|session| session.link.is_suspect());
         restoration.suspect_sessions.retain(|&(key, _)| is_suspect(key));
     }
@@ -30,14 +31,15 @@ pub(super) fn attempt_restoration(partition: &mut Partition, generation: HostGen
     // A host that is only slow must get no handshake.
     let silent_address =
         restoration.suspect_sessions.first().filter(|_| restoration.is_speculative()).map(|own| own.1.into());
-    let outage_start = restoration.is_planned().then_some(restoration.started_at);
+    let outage = restoration.is_planned().then_some((restoration.started_at, restoration.is_port_closed));
     let dial = restoration.prepare_dial(partition.tables.now);
     match (!is_expired).then(|| routing::dial_host(partition, generation.host, &quota, dial)) {
         Some(Ok(key)) => {
             _ = partition.update_link(key, |link| {
                 link.update_initiator(|initiator, context| {
                     initiator.candidates.excluded_address = silent_address;
-                    outage_start.inspect(|&start| initiator.expect_successor(context, start));
+                    outage
+                        .inspect(|&(start, is_port_closed)| initiator.expect_successor(context, start, is_port_closed));
                 })
             })
         }

@@ -29,6 +29,13 @@ enum Selection {
 /// Presents the capability of reference `id` in a session with its host.
 #[inline(never)]
 pub(super) fn present_capability(partition: &mut Partition, id: ReferenceId) {
+    // One handshake serves the restoration and the capability, and has the only ticket.
+    if !partition.tables.restorations.entries.is_empty()
+        && let Some(host) = partition.tables.references[id].capability().map(|capability| capability.host())
+        && let Some(generation) = partition.tables.take_postponed_restoration(host)
+    {
+        super::restoration::attempt_restoration(partition, generation);
+    }
     let key = match select_session(partition, id) {
         Some(Selection::Use(key)) => key,
         Some(Selection::WaitFor(keys)) => {

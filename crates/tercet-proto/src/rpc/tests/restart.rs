@@ -165,6 +165,7 @@ fn present_withheld_certificates_in_the_restored_session() {
     cluster.run_for(MILLISECOND);
     assert_eq!(cluster.get_counters(HOST).certificates_accepted, 1);
     cluster.hand_over();
+    cluster.start_call(reference, OutgoingCall::default());
     assert_eq!(cluster.finish_loads(), 22);
     assert!(gifts.iter().all(|&gift| cluster.get_state(CALLEE, gift) == ReferenceState::Healthy));
     let counters = cluster.get_counters(HOST);
@@ -345,6 +346,8 @@ fn await_certificates_and_withhold_later_gifts_without_a_record() {
     assert!(cluster.endpoints[HOST].is_suspended());
     cluster.stop_host();
     cluster.restart_host(&Config::default());
+    cluster.start_call(reference, OutgoingCall::default());
+    cluster.endpoints[CALLEE].reference(gift).start_call(create_call(vec![7])).unwrap();
     assert_eq!(cluster.finish_loads(), 2);
     assert_eq!(cluster.get_state(CALLEE, gift), ReferenceState::Healthy);
     assert!(cluster.issue_gift(&reference.into()).is_ready());
@@ -435,9 +438,10 @@ fn hold_a_lookup_until_the_successor_publishes_its_name_or_a_timeout() {
 #[test]
 fn find_the_successor_of_a_planned_stop_within_a_small_part_of_the_outage() {
     for outage in [100, 1000, 1150, 5000].map(Duration::from_millis) {
-        let (mut cluster, _) = create_cluster();
+        let (mut cluster, reference) = create_cluster();
         cluster.suspend_holders(false);
         cluster.stop_host();
+        cluster.start_call(reference, OutgoingCall::default());
         cluster.rejected = Some(HOST);
         let earlier_count = cluster.get_counters(CALLER).bytes_sent;
         cluster.run_for(outage);
@@ -506,6 +510,7 @@ fn confirm_a_gift_of_a_restored_reference_that_has_had_no_call_since() {
     cluster.start_call(reference, OutgoingCall::default());
     cluster.answer_requests(HOST);
     cluster.hand_over();
+    cluster.run_until(Cluster::has_restore_request);
     cluster.finish_loads();
     let gift = cluster.give_reference(&reference.into());
     assert_eq!(cluster.get_state(CALLEE, gift), ReferenceState::Healthy);
@@ -528,9 +533,10 @@ fn tell_a_recipient_that_its_givers_reference_was_revoked_before_the_restart() {
 
 #[test]
 fn take_no_round_trip_from_a_handshake_that_has_waited_for_the_successor() {
-    let (mut cluster, _) = create_cluster();
+    let (mut cluster, reference) = create_cluster();
     cluster.suspend_holders(true);
     let record = cluster.stop_host();
+    cluster.start_call(reference, OutgoingCall::default());
     cluster.run_for(SECOND);
     cluster.start_successor(&record).unwrap();
     while cluster.endpoints[CALLER].session_count() == 0 {
@@ -597,4 +603,33 @@ fn redeem_an_inherited_certificate_that_has_waited_for_a_refused_one() {
     cluster.hand_over();
     cluster.endpoints[CALLEE].redeem(foreign);
     assert!(cluster.redeem_certificate(&valid).is_ok());
+}
+
+#[test]
+fn restore_an_idle_holder_within_a_second_and_another_as_soon_as_it_needs_the_host() {
+    let demands: [fn(&mut Cluster, ReferenceId, RevokerId); 5] = [
+        |_, _, _| {},
+        |cluster, reference, _| _ = cluster.start_call(reference, OutgoingCall::default()),
+        |cluster, reference, _| _ = cluster.endpoints[CALLER].reference(reference).poll_host_clock(),
+        |cluster, _, revoker| cluster.endpoints[CALLER].revoke(revoker),
+        |cluster, _, _| {
+            let uri = Uri::new(&NodeKey::from_bytes([HOST as u8; 32]), "object", [create_address(HOST).into()]);
+            cluster.endpoints[CALLER].connect(&uri);
+        },
+    ];
+    for (index, demand) in demands.into_iter().enumerate() {
+        let (mut cluster, reference) = create_cluster();
+        let revoker = cluster.endpoints[CALLER].create_revoker();
+        cluster.sign_gift(&Gift { revokers: vec![revoker], ..reference.into() });
+        cluster.hand_over();
+        cluster.run_for(MILLISECOND);
+        demand(&mut cluster, reference, revoker);
+        cluster.run_for(MILLISECOND);
+        assert_eq!(Cluster::has_restore_request(&mut cluster), index > 0, "demand {index}");
+        cluster.run_for(SECOND);
+        assert!(
+            Cluster::has_restore_request(&mut cluster) && cluster.get_counters(HOST).handshakes_resumed == 1,
+            "demand {index}"
+        );
+    }
 }

@@ -16,6 +16,9 @@ use crate::{Address, ReferenceError, ReferenceId, SessionError, Time};
 /// After this silence, a call first waits for a round trip, since its host may have restarted
 /// (`journal/decisions/handoffs/persistence.md`). A host that has calls is never silent for as long.
 const MAX_TRUSTED_SILENCE: Duration = scale(PROBE_INTERVAL, 2, 1);
+/// After a planned stop, holders that need nothing of the successor return within this time, so that they do not delay the others
+/// (`journal/decisions/handoffs/planned-restart-runtime.md`).
+const IDLE_RESTORATION_SPREAD: Duration = PROBE_INTERVAL;
 /// The wait after a failed load doubles up to this.
 const MAX_LOAD_INTERVAL: Duration = scale(PROBE_INTERVAL, 5, 1);
 
@@ -144,7 +147,11 @@ pub(super) fn suspend_imports(context: &mut Context, error: &ReferenceError) {
     }
     // A successor that has ended a session before it gave a credential is at a limit.
     let was_rejected = find_dialed_generation(context) == context.peer.get_credential().map(|own| own.generation);
-    let delay = if was_rejected { context.link.add_jitter(RETRY_INTERVAL) } else { Duration::ZERO };
+    let delay = match cause {
+        _ if was_rejected => context.link.add_jitter(RETRY_INTERVAL),
+        Restarted => context.link.draw_delay(IDLE_RESTORATION_SPREAD),
+        _ => Duration::ZERO,
+    };
     for id in list_imports(context) {
         if !context.tables.references[id].is_restorable() || !context.tables.end_lost_calls(id, cause) {
             continue;
@@ -166,6 +173,9 @@ pub(super) fn suspend_imports(context: &mut Context, error: &ReferenceError) {
                 .open_restoration(credential, error, context.peer.quota(), delay)
                 .revokers
                 .push((id, context.link.key()));
+            if issuer.pending_revocations.contains(&id) {
+                context.tables.expedite_revocation(id);
+            }
         }
     }
 }
