@@ -230,8 +230,8 @@ class Node:
     def shutdown_for_successor(self, grace_period: float) -> Operation[dict[str, Any]]:
         """Waits until another process asks for the node, and then acts like `shutdown_for_restart`.
 
-        If that process fails before the grace period ends, the node keeps serving. The operation also completes if the
-        node stops for another reason. Cancelling a wait cancels a restart that is still in its grace period.
+        If that process fails before this node has stopped, the node keeps serving. The operation also completes if the
+        node stops for another reason. Cancelling a wait cancels the restart, unless the node has stopped.
         """
         return self._node.shutdown_for_restart(grace_period, True)
 

@@ -11,6 +11,7 @@ mod restart;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tercet_proto::{StoredState, log_line};
@@ -45,6 +46,7 @@ pub(crate) struct Persistence {
     pub state_changed: Notify,
     log_status: watch::Sender<LogStatus>,
     successors: Arc<Successors>,
+    has_listener: AtomicBool,
     input_gate: InputGate,
     restart: RestartState,
     closed: CancellationToken,
@@ -177,6 +179,7 @@ impl Persistence {
             state_changed: Notify::new(),
             log_status,
             successors: Arc::default(),
+            has_listener: AtomicBool::default(),
             input_gate: InputGate::default(),
             restart: RestartState::default(),
             closed: CancellationToken::new(),
@@ -200,6 +203,7 @@ impl Persistence {
     pub fn spawn_tasks(self: &Arc<Self>, shared: &Arc<Shared>) -> Option<JoinHandle<()>> {
         match (!shared.runtime.is_simulated).then(|| handover::bind_listener(&self.path)) {
             Some(Ok(listener)) => {
+                self.has_listener.store(true, Relaxed);
                 let task = self.successors.clone().serve_successors(shared.clone(), listener);
                 shared.runtime.spawn(self.closed.clone().run_until_cancelled_owned(task));
             }
@@ -215,6 +219,9 @@ impl Persistence {
     pub fn close(&self) {
         self.successors.descriptors.lock().clear();
         drop(self.take_restart());
+        if self.has_listener.swap(false, Relaxed) {
+            handover::remove_listener(&self.path);
+        }
         let resources = self.resources.lock().take();
         self.closed.cancel();
         drop(resources);

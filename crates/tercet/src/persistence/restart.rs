@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::Persistence;
 use super::handover::{Channel, Inheritance, Message, encode_message};
 use crate::driver::Supervisor;
+use crate::shared::Shared;
 use crate::{Node, ShutdownReport};
 
 /// The longest wait for holders to stop transmitting, and for their calls to end.
@@ -38,12 +39,14 @@ pub struct RestartReport {
 pub(super) struct RestartState {
     /// Counts the grace periods under way.
     preparation_count: Mutex<usize>,
+    /// Only one of several concurrent calls may take the successor.
+    commit_lock: tokio::sync::Mutex<()>,
     /// From the decision to stop until the supervisor takes it.
     pending: Mutex<Option<Restart>>,
     report: Mutex<RestartReport>,
 }
 
-/// A restart after its grace period, which the node's supervisor performs in place of a shutdown.
+/// A restart after its holders are suspended, which the node's supervisor performs in place of a shutdown.
 pub(crate) struct Restart {
     persistence: Arc<Persistence>,
     successor: Option<Channel>,
@@ -72,13 +75,14 @@ impl Node {
             () = self.wait_for_streams(grace_period) => {}
             _ = async { (persistence.successors.accept_successor().await, std::future::pending::<()>().await) } => {}
         }
-        self.stop_for_restart(persistence, persistence.successors.claim_successor().await).await
+        self.commit_restart(persistence, false).await;
+        self.wait_for_restart_report(persistence).await
     }
 
     /// Waits until another process asks for the node, and then acts like [`shutdown_for_restart`](Self::shutdown_for_restart).
-    /// If that process fails before the grace period ends, the node keeps serving, and this waits for the next one.
+    /// If that process fails before this node has stopped, the node keeps serving, and this waits for the next one.
     ///
-    /// It also completes if the node stops for another reason. Dropping the future before the pause cancels the restart.
+    /// It also completes if the node stops for another reason. Dropping the future before the stop cancels the restart.
     ///
     /// ```no_run
     /// # async fn serve(node: tercet::Node, termination: impl Future<Output = ()>) {
@@ -101,8 +105,8 @@ impl Node {
                 () = successors.wait_for_disconnection() => continue,
                 () = self.wait_for_streams(grace_period) => {}
             }
-            if let Some(successor) = successors.claim_successor().await {
-                return self.stop_for_restart(persistence, Some(successor)).await;
+            if self.commit_restart(persistence, true).await {
+                break;
             }
         }
         self.wait_for_restart_report(persistence).await
@@ -141,13 +145,28 @@ impl Node {
         supervisor.shutdown_interrupted.run_until_cancelled(wait).await;
     }
 
-    async fn stop_for_restart(&self, persistence: &Arc<Persistence>, successor: Option<Channel>) -> RestartReport {
-        self.supervisor().start_stop(Duration::ZERO, || {
-            let (report, step_start) = (RestartReport::default(), Instant::now());
-            *persistence.restart.pending.lock() =
-                Some(Restart { persistence: persistence.clone(), successor, report, step_start });
-        });
-        self.wait_for_restart_report(persistence).await
+    /// Suspends the holders, and has the supervisor stop the node. Returns false if a successor that is needed has failed.
+    async fn commit_restart(&self, persistence: &Arc<Persistence>, needs_successor: bool) -> bool {
+        let (supervisor, _guard) = (self.supervisor(), persistence.restart.commit_lock.lock().await);
+        if supervisor.is_stopping() {
+            return true;
+        }
+        let has_successor = persistence.successors.probe_successor().await;
+        if needs_successor && !has_successor {
+            return false;
+        }
+        let (start, has_record) = (Instant::now(), has_successor || persistence.can_store_handover(self.shared()));
+        supervisor.update_partitions(|state| state.endpoint.suspend_holders(has_record));
+        let suspension = timeout(SUSPENSION_TIMEOUT, supervisor.wait_for_partitions(Endpoint::is_suspended));
+        supervisor.shutdown_interrupted.run_until_cancelled(suspension).await;
+        let successor = persistence.successors.take_successor().await;
+        if needs_successor && successor.is_none() {
+            return false;
+        }
+        let report = RestartReport { suspension_duration: start.elapsed(), ..Default::default() };
+        let restart = Restart { persistence: persistence.clone(), successor, report, step_start: Instant::now() };
+        supervisor.start_stop(Duration::ZERO, || *persistence.restart.pending.lock() = Some(restart));
+        true
     }
 
     async fn wait_for_restart_report(&self, persistence: &Persistence) -> RestartReport {
@@ -160,19 +179,18 @@ impl Persistence {
     pub fn take_restart(&self) -> Option<Restart> {
         self.restart.pending.lock().take()
     }
+
+    fn can_store_handover(&self, shared: &Shared) -> bool {
+        shared.runtime.platform.can_store_handover(self.successors.descriptors.lock().len())
+    }
 }
 
 impl Restart {
-    /// Suspends the holders, closes the endpoints, and passes the record and the sockets on.
+    /// Closes the endpoints, and passes the record and the sockets on.
     pub async fn hand_over(&mut self, supervisor: &Supervisor) -> ShutdownReport {
         let (persistence, shared) = (self.persistence.clone(), &supervisor.partitions[0]);
-        let (platform, socket_count) = (&shared.runtime.platform, persistence.successors.descriptors.lock().len());
-        let has_recipient = self.successor.is_some() || platform.can_store_handover(socket_count);
-        supervisor.update_partitions(|state| state.endpoint.suspend_holders(has_recipient));
-        let suspension = timeout(SUSPENSION_TIMEOUT, supervisor.wait_for_partitions(Endpoint::is_suspended));
-        supervisor.shutdown_interrupted.run_until_cancelled(suspension).await;
-        self.report.suspension_duration = self.finish_step();
-
+        let platform = &shared.runtime.platform;
+        let has_recipient = self.successor.is_some() || persistence.can_store_handover(shared);
         persistence.input_gate.close();
         let (record, progress, outgoing_call_count) = {
             let mut guards = Vec::from_iter(supervisor.partitions.iter().map(|shared| shared.lock_and_set_time().0));

@@ -51,6 +51,7 @@ async fn restarts_with_a_closed_port_fail_no_call() {
         for _ in 0..2 {
             let report = host.stop_for_restart().await;
             assert!(report.contains(CLEAN_REPORT) && report.contains("is_handed_over: false"), "{report}");
+            assert!(!host.get_path("tercet/handover").exists());
             host.resume().await;
         }
     };

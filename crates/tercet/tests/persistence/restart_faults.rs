@@ -14,18 +14,20 @@ use tercet::*;
 
 use crate::host::*;
 
-/// The name of each message, and how many of that name precede it. The predecessor pauses once it has the second `Ready`.
-const STEPS: [(&str, usize); 8] = [
+/// The name of each message, and how many of that name precede it. The predecessor stops once it has the third `Ready`.
+const STEPS: [(&str, usize); 10] = [
     ("Offer", 0),
     ("Ready", 0),
     ("Accepted", 0),
     ("Probe", 0),
     ("Ready", 1),
+    ("Probe", 1),
+    ("Ready", 2),
     ("Handover", 0),
     ("Released", 0),
     ("Started", 0),
 ];
-const FIRST_COMMITTED_STEP: usize = 4;
+const FIRST_COMMITTED_STEP: usize = 6;
 /// Longer than the predecessor waits for any answer after the first.
 const PAUSE_DURATION: Duration = Duration::from_millis(1200);
 

@@ -40,7 +40,7 @@ pub(crate) enum Message {
     Ready,
     /// From the owner: its application knows of the successor, which now waits without a timeout.
     Accepted,
-    /// From the owner, right before it pauses.
+    /// From the owner, before it suspends its holders and again before it stops.
     Probe,
     /// From the owner, with its sockets.
     Handover(Inheritance),
@@ -61,11 +61,16 @@ pub(crate) struct Channel {
 /// Replaces the socket of an earlier process. The caller has locked `directory`.
 pub(crate) fn bind_listener(directory: &Path) -> io::Result<UnixListener> {
     let (path, _directory) = shorten_socket_path(directory)?;
-    _ = std::fs::remove_file(&path);
+    remove_listener(directory);
     let listener = UnixListener::bind(&path)?;
     report_socket(&listener);
     std::fs::set_permissions(path, Permissions::from_mode(0o600))?;
     Ok(listener)
+}
+
+/// Some programs that copy directories fail at a socket. The caller still has the lock.
+pub(crate) fn remove_listener(directory: &Path) {
+    _ = std::fs::remove_file(directory.join(SOCKET_FILE));
 }
 
 impl Channel {

@@ -13,7 +13,7 @@ use tercet_proto::{Endpoint, HandoverError, HandoverRecord, StoredState, log_lin
 #[cfg(feature = "fuzzing")]
 pub(crate) use self::channel::decode_message;
 pub(crate) use self::channel::encode_message;
-pub(super) use self::channel::{Channel, Message, bind_listener};
+pub(super) use self::channel::{Channel, Message, bind_listener, remove_listener};
 pub(super) use self::predecessor::Successors;
 pub(crate) use self::successor::Successor;
 use crate::driver::Executor;

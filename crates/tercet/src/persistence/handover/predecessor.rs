@@ -5,6 +5,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tercet_proto::log_limited;
 use tokio::net::{UnixListener, UnixStream};
@@ -19,7 +20,11 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
-type Claim = oneshot::Sender<Channel>;
+/// A request that is answered only if a successor shows that it runs.
+enum Claim {
+    Probe(oneshot::Sender<()>),
+    Take(oneshot::Sender<Channel>),
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum SuccessorStatus {
@@ -57,11 +62,20 @@ impl Successors {
         _ = self.status.subscribe().wait_for(|&status| status != SuccessorStatus::Accepted).await;
     }
 
-    /// Returns a successor that has just shown that it runs.
-    pub async fn claim_successor(&self) -> Option<Channel> {
-        let (claim, channel) = oneshot::channel();
-        self.claims.lock().as_ref()?.send(claim).ok()?;
-        channel.await.ok()
+    /// Returns whether a successor has just shown that it runs.
+    pub async fn probe_successor(&self) -> bool {
+        self.send_claim(Claim::Probe).await.is_some()
+    }
+
+    /// Like [`Self::probe_successor`], and takes the connection.
+    pub async fn take_successor(&self) -> Option<Channel> {
+        self.send_claim(Claim::Take).await
+    }
+
+    async fn send_claim<T>(&self, create_claim: fn(oneshot::Sender<T>) -> Claim) -> Option<T> {
+        let (sender, answer) = oneshot::channel();
+        self.claims.lock().as_ref()?.send(create_claim(sender)).ok()?;
+        answer.await.ok()
     }
 
     pub fn serve_successors(
@@ -107,14 +121,19 @@ impl Successors {
             tokio::select! {
                 biased;
                 result = channel.receive() => return result.and(Err(create_order_error())),
-                _ = status.changed(), if !is_accepted => {
+                () = status.wait_for(|&status| status == SuccessorStatus::Accepted).map(drop), if !is_accepted => {
                     is_accepted = true;
                     channel.send(&Message::Accepted, &[]).await?;
                 }
                 Some(claim) = claims.recv() => {
                     request_ready(&mut channel, &Message::Probe, PROBE_TIMEOUT).await?;
-                    let Err(unclaimed) = claim.send(channel) else { return Ok(()) };
-                    channel = unclaimed;
+                    match claim {
+                        Claim::Probe(answer) => _ = answer.send(()),
+                        Claim::Take(answer) => match answer.send(channel) {
+                            Ok(()) => return Ok(()),
+                            Err(unclaimed) => channel = unclaimed,
+                        },
+                    }
                 }
             }
         }
