@@ -63,6 +63,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [overloaded-giver](decisions/handoffs/overloaded-giver.md) | A driver empties its socket before it starts further exchanges, answers before it asks, and runs the timers of silence on the arrival time of what it has read. 50,000 assignments in a second then take 3.2 datagrams each instead of 21, and none is dropped. |
 | [overloaded-host](decisions/handoffs/overloaded-host.md) | A busy host lists the peers that its queue has no room for, and invites the next one whenever a handshake starts. Reserved times were tried first, and failed whenever the host was slower during the stampede than afterwards. |
 | [persistence](decisions/handoffs/persistence.md) | The holder keeps a sealed token, and the host stores only revocations and evictions. A reference stays confirmed while it is restored, and one handshake for each host restores all that a partition holds. Log entries and tokens are ordered by counters, not by time. A persistent handoff takes 3.4% more instructions than another, and writes nothing. |
+| [planned-restart-runtime](decisions/handoffs/planned-restart-runtime.md) | Sockets and record pass in one message after the stop, and no write to the disk is in the pause. What remains is work for each holder: with 1,000 of them, 67 to 86 ms on one thread and 26 ms on four, against an aim of 20 ms. |
 | [planned-restarts](decisions/handoffs/planned-restarts.md) | Holders withhold their calls, the host stops all partitions in one step, and its successor inherits the certificate keys, tickets and clock. A holder waits for no timer and does no public-key work. The simulator found no wrong answer, but five ways to fail a gift without a fault. |
 | [replayed-first-messages](decisions/handoffs/replayed-first-messages.md) | A session replaces another, or a ticket, only once its initiator has answered. |
 | [silent-giver-rule](decisions/handoffs/silent-giver-rule.md) | While a gift waits for a handler of a silent giver, every wait for that giver's session ends. That closes K13, and replaces the tracking of callbacks. |
@@ -259,6 +260,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [revoked-certificate](bugs/certificates-drain/revoked-certificate.md) | A drain waited for a revoked certificate |
 | [shutdown-paused-caller](bugs/certificates-drain/shutdown-paused-caller.md) | A drain and a shutdown discarded replies, and reported clean |
 | [stale-time-of-a-signer](bugs/certificates-drain/stale-time-of-a-signer.md) | A shared gift outlived its grant by a pause of its sender |
+| [state-file-overwritten](bugs/certificates-drain/state-file-overwritten.md) | A backup that is copied over `state` revives revoked gifts |
 | [stopped-clock](bugs/certificates-drain/stopped-clock.md) | A call started after `Failed` if the host's clock had stopped |
 | [wormhole-before-later-call](bugs/certificates-drain/wormhole-before-later-call.md) | Later calls and other frames removed a gift's wormhole |
 | [wormhole-in-result](bugs/certificates-drain/wormhole-in-result.md) | A wormhole lacked the giver's earlier calls |
