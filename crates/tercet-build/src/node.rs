@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use rand::seq::IndexedRandom;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, StartError, Statistics, Uri};
+use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, StartError, Uri};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{disk::OpenDirectory, history::start_history, print_line, uri_files::ADMINISTRATION_URI_FILE};
@@ -168,12 +168,12 @@ impl NodeOptions {
     }
 }
 
-/// Drains `node` until its calls have ended. After a peer's restart, [`Node::drain`] also waits for certificates to expire.
+/// Drains `node` until its handlers have returned. After a peer's restart, [`Node::drain`] also waits for certificates to expire.
 async fn drain_calls(node: &Node) {
     let poll_calls = async {
         loop {
             tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
-            if let Statistics { incoming_call_count: 0, outgoing_call_count: 0, .. } = node.statistics() {
+            if node.statistics().incoming_call_count == 0 {
                 return;
             }
         }

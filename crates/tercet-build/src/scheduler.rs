@@ -221,8 +221,8 @@ impl Giver for Attempt {
             return Err(BuildError::InvalidArgument(format!("shard {shard_id} stores no input of the job")));
         }
         let shard = tokio::time::timeout(SHARD_RESTART_TIMEOUT, wait_for_member(self.shards.members(), shard_id)).await;
-        // The client then searches for other copies.
-        let shard = shard.map_err(|_| BuildError::Missing(Vec::new()))??;
+        // The client then searches for other copies, also if the shard has left the map.
+        let shard = shard.ok().and_then(Result::ok).ok_or(BuildError::Missing(Vec::new()))?;
         self.create_gift(&restrict_with_blobs(&shard, ["get", "share"]), Grant::new(), shard_id)
     }
 

@@ -52,7 +52,10 @@ order, so SHA-256 cannot run during the transfer. The second copy could overlap 
 - `BlobError::is_transient` was private, although a caller needs it to choose between another attempt and another source.
 - `host_storage` did not promise to read once and in order. It now does.
 - Four workers each took the whole drain timeout when their cluster stopped, right after its schedulers had stopped for a restart. `Node::drain` waits for
-  the certificates of a peer whose session has ended, which is the probable cause. Workers and schedulers now stop as soon as they have no call.
+  the certificates of a peer whose session has ended, which is the probable cause. Workers and schedulers now stop as soon as their handlers have returned.
+
+The Bazel check also showed a stall of 30 s after a shard was removed: the scheduler repeated jobs whose inputs named it. It now returns them to the client,
+which finds the other copies.
 
 ## Lines
 

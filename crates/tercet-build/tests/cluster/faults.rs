@@ -3,10 +3,10 @@ use std::time::Duration;
 use rustix::process::Signal;
 use tercet::{AdministrationRef, Node};
 use tercet_build::{
-    Client,
+    Blob, BuildError, Client, EntryKind,
     cluster::{Cluster, Process, list_uri_files},
     role::load_uris,
-    scheduler::Execution,
+    scheduler::{Execution, SchedulerRef},
 };
 
 use crate::fixture::*;
@@ -93,6 +93,17 @@ async fn inputs_are_readable_right_after_their_shard_restarts() {
         let Execution { result, attempt_count } = client.execute_job(&job).await.unwrap();
         assert_eq!((result.stdout.digest, attempt_count), (hash_text("content"), Some(1)));
     }
+}
+
+#[tokio::test]
+async fn scheduler_returns_a_job_whose_input_shard_is_not_in_the_map() {
+    let (Fixture { cluster, .. }, node) = (&Fixture::start().await, Node::builder().start().await.unwrap());
+    let uris = load_uris(&list_uri_files(&cluster.schedulers)).unwrap();
+    let scheduler: SchedulerRef = node.connect(&uris[0]).await.unwrap();
+    let blob = Blob { digest: hash_text("content"), shard: Some(node.id()) };
+    let job = create_job("true", vec![create_entry("input", EntryKind::File { blob, is_executable: false })], &[]);
+    let result = scheduler.execute(1, job).timeout(Duration::from_mins(2)).await.unwrap();
+    assert!(matches!(result, Err(BuildError::Missing(_))), "{result:?}");
 }
 
 #[tokio::test]
