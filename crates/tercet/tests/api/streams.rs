@@ -108,7 +108,7 @@ async fn source_is_read_only_as_fast_as_receiver_reads() -> Result<()> {
 }
 
 #[tokio::test]
-async fn pending_source_is_dropped_if_its_stream_ends_while_the_sender_yields() -> Result<()> {
+async fn pending_source_is_dropped_once_its_stream_ends() -> Result<()> {
     let (node, (sender, mut delivered)) = (start_node().await, mpsc::unbounded_channel());
     let marker = Arc::new(());
     let source_marker = marker.clone();
