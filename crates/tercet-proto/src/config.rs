@@ -219,7 +219,8 @@ impl Config {
 
     /// Returns the features that the node offers.
     pub(crate) fn get_features(&self) -> Features {
-        Features::all() - self.masked_features
+        let unsupported = if cfg!(target_os = "linux") { Features::empty() } else { Features::PACING };
+        Features::all() - self.masked_features - unsupported
     }
 
     pub(crate) fn allows_dialing(&self, address: SocketAddr) -> bool {

@@ -28,6 +28,8 @@ bitflags::bitflags! {
         const SECONDARY_CONNECTIONS = 1 << 16;
         /// The frames `Preempt` and `Reopen`.
         const PREEMPTION = 1 << 14;
+        /// The frames `PacedCredit` and `Retransmitted`. A node whose kernel cannot pace a socket masks it.
+        const PACING = 1 << 25;
     }
 }
 

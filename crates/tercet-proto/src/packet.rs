@@ -145,6 +145,8 @@ define_wire_enum! {
         14 => Congested,
         /// Needs `Features::SECONDARY_CONNECTIONS`.
         16 => Secondary(signal: SecondarySignal),
+        /// The sender's connection has retransmitted these further bytes. Needs `Features::PACING`.
+        17 => Retransmitted(byte_count: u64),
         _ => Unknown,
     }
 }

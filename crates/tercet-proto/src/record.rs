@@ -26,6 +26,10 @@ const READ_AHEAD_BYTES: usize = 2 * KIB;
 pub struct Record {
     packets: Vec<RecordPacket>,
     length: usize,
+    /// The most bytes per second at which the kernel may send these and the connection's earlier bytes.
+    pub pacing_rate: Option<u64>,
+    /// A transfer scheduler of either node needs to learn of the connection's retransmissions.
+    pub is_scheduled: bool,
 }
 
 pub(crate) enum RecordPacket {
@@ -51,12 +55,14 @@ impl RecordPacket {
 
 impl From<RecordPacket> for Record {
     fn from(packet: RecordPacket) -> Self {
-        Self { length: PREFIX_BYTES + packet.len(), packets: vec![packet] }
+        Self { length: PREFIX_BYTES + packet.len(), packets: vec![packet], ..Self::default() }
     }
 }
 
 impl Record {
-    pub(crate) fn len(&self) -> usize {
+    /// Returns the number of bytes to write.
+    #[expect(clippy::len_without_is_empty)]
+    pub fn len(&self) -> usize {
         self.length
     }
 

@@ -14,6 +14,7 @@ use super::Transport;
 use super::connection_activity::Activity;
 use super::secondary::Secondaries;
 use super::sender::Carrier;
+use super::socket_pacing::SocketPacing;
 use crate::io::SessionKey;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::packet::ConnectionSignal;
@@ -84,6 +85,8 @@ struct Slot {
     #[default(Activity::INITIAL)]
     activity: Activity,
     secondaries: Secondaries,
+    #[default(SocketPacing::INITIAL)]
+    pacing: SocketPacing,
 }
 
 impl Empty for Slot {
@@ -101,6 +104,7 @@ impl Empty for Slot {
         signal_count: 0,
         activity: Activity::INITIAL,
         secondaries: Secondaries::INITIAL,
+        pacing: SocketPacing::INITIAL,
     };
 }
 
@@ -357,6 +361,10 @@ impl ConnectionPath {
     pub fn get_activity(&mut self, carrier: Carrier) -> &mut Activity {
         let Slot { secondaries, activity, .. } = &mut *self.slot;
         carrier.and_then(|id| secondaries.find_activity(id)).unwrap_or(activity)
+    }
+
+    pub fn pacing_mut(&mut self) -> &mut SocketPacing {
+        &mut self.slot.pacing
     }
 
     pub fn secondaries(&self) -> &Secondaries {

@@ -34,6 +34,7 @@ mod secondary;
 mod segmentation;
 mod send_channel;
 mod sender;
+mod socket_pacing;
 #[cfg(test)]
 mod tests;
 mod token_bucket;

@@ -1,5 +1,7 @@
 //! Applies an authentic packet to the components of its link.
 
+use std::time::Duration;
+
 use bytes::{Bytes, BytesMut};
 
 use super::cipher::Freshness;
@@ -42,7 +44,11 @@ impl Link {
         }
         if is_fresh {
             self.record_source(transport, source, length);
-            self.record_timestamp(transport, &timestamp, length);
+            let traffic = match header.path == PathKind::Datagram && transport.transfers.is_probing(transport.now) {
+                true if has_pong(plaintext) => Traffic::Pong,
+                _ => self.classify_traffic(length),
+            };
+            self.record_timestamp(transport, &timestamp, traffic);
             if header.path == PathKind::Datagram {
                 self.datagram.mtu.record_arrival(transport, length);
             }
@@ -96,7 +102,7 @@ impl Link {
         self.update_paths(transport, source, length, is_first);
     }
 
-    fn record_timestamp(&mut self, transport: &mut Transport, timestamp: &Timestamp, length: usize) {
+    fn record_timestamp(&mut self, transport: &mut Transport, timestamp: &Timestamp, traffic: Traffic) {
         let now = transport.now;
         if self.liveness.is_idle(now) {
             self.recent_message_count = 0;
@@ -112,7 +118,7 @@ impl Link {
             let is_handshake_delay = self.bytes_sent == 0 && self.is_initiator && now - echo > MAX_HANDSHAKE_SAMPLE;
             // An earlier echo measures this node's stall, and a socket buffer can hold many of them.
             if echo >= transport.resumed_at && !is_handshake_delay {
-                self.record_round_trip(transport, [echo, timestamp.sent_at, now], length);
+                self.record_round_trip(transport, [echo, timestamp.sent_at, now], traffic);
             }
         } else if self.clock.estimate_time(now) - timestamp.sent_at > PROBE_INTERVAL {
             // Only a round trip tells a delayed packet from a clock that has stopped.
@@ -122,16 +128,29 @@ impl Link {
         self.acks.end_deferral(now);
     }
 
-    fn record_round_trip(&mut self, transport: &mut Transport, times: [Time; 3], packet_length: usize) {
-        let (sample, peer) = (times[2].nanos_since(times[0]), self.datagram.peer_address.ip());
-        self.recovery.round_trip.add_sample(sample);
-        self.liveness.set_round_trip(sample);
-        let traffic = match packet_length.max(self.sender.backlog().unacknowledged) {
+    fn classify_traffic(&self, packet_length: usize) -> Traffic {
+        match packet_length.max(self.sender.backlog().unacknowledged) {
             ..MIN_BULK_BYTES => Traffic::Messages,
             _ if self.connection.carries_bulk() => Traffic::Connection,
             _ => Traffic::Datagrams,
-        };
-        transport.transfers.add_round_trip(self.key, peer, &mut self.recovery.path_delays, times, traffic);
+        }
+    }
+
+    fn record_round_trip(&mut self, transport: &mut Transport, times: [Time; 3], traffic: Traffic) {
+        let (sample, peer) = (times[2].nanos_since(times[0]), self.datagram.peer_address.ip());
+        self.recovery.round_trip.add_sample(sample);
+        self.liveness.set_round_trip(sample);
+        // The wait in this node's socket shows a busy CPU, and no queue of the link.
+        let age = if traffic == Traffic::Pong { transport.datagram_age } else { Duration::ZERO };
+        let times = [times[0], times[1], times[2].saturating_sub(age).max(times[0])];
+        transport.transfers.add_round_trip(
+            transport.now,
+            self.key,
+            peer,
+            &mut self.recovery.path_delays,
+            times,
+            traffic,
+        );
         transport.round_trip.add_sample(sample);
     }
 
@@ -227,6 +246,9 @@ impl Link {
             Frame::ImmediateAck => self.acks.is_urgent = true,
             Frame::Connection(signal) => self.connection.set_peer_signal(Some(signal)),
             Frame::Secondary(signal) => self.handle_secondary_signal(transport, signal),
+            Frame::Retransmitted(byte_count) => {
+                transport.transfers[Direction::Incoming].record_retransmissions(transport.now, self.key, byte_count)
+            }
             Frame::KeepAlive => {
                 let spread = compute_spread(transport, self.datagram.peer_link_count_log2);
                 self.liveness.set_keep_alive_interval(Some(4 * spread));
@@ -234,6 +256,13 @@ impl Link {
             Frame::Padding | Frame::Unknown | Frame::Data(_) | Frame::Ack(_) | Frame::Close(_) => {}
         }
     }
+}
+
+/// A `Pong` precedes the acknowledgements and the data of its packet.
+fn has_pong(mut frames: &[u8]) -> bool {
+    std::iter::from_fn(|| Frame::decode(&mut frames).ok())
+        .take_while(|frame| !matches!(frame, Frame::Padding | Frame::Ack(_) | Frame::Data(_)))
+        .any(|frame| matches!(frame, Frame::Pong(_)))
 }
 
 /// Appends `data` to the segment of the last event if it continues that, so that a batch of datagrams reaches its stream

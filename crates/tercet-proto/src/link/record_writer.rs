@@ -78,6 +78,9 @@ impl Link {
         if carrier.is_some() {
             self.record_secondary_traffic(transport);
         }
+        let pacing = *self.connection.pacing_mut();
+        record.pacing_rate = pacing.find_rate(transport.now);
+        record.is_scheduled = record.pacing_rate.is_some() || (pacing.was_used() && self.is_paced(transport));
         let activity = self.connection.get_activity(carrier);
         activity.record_sizer.write = Some((transport.now, record.len()));
         activity.written_bytes += record.len() as u64;
@@ -110,6 +113,9 @@ impl Link {
         if take(&mut activity.is_ping_due) {
             activity.is_ping_unanswered = true;
             Frame::Ping(0).encode(&mut head);
+        }
+        if let byte_count @ 1.. = take(&mut self.connection.pacing_mut().retransmitted_bytes) {
+            Frame::Retransmitted(byte_count).encode(&mut head);
         }
         self.write_ack_request(carrier, &mut head);
         if carrier.is_none() {

@@ -77,6 +77,8 @@ pub(crate) struct Transport {
     pub min_stall: Nanos,
     /// The link whose latest sample of its peer's clock has come from the packet that is being handled.
     pub sampled_link: Option<SessionKey>,
+    /// How long the latest datagram has waited on this machine.
+    pub datagram_age: Duration,
     pub input_lag: InputLag,
     pub config: Arc<Config>,
     pub counters: Counters,
@@ -123,6 +125,7 @@ impl Transport {
             resumed_at: Time::ZERO,
             min_stall: PROBE_INTERVAL.min(compute_max_backoff(config.lease_duration)).into(),
             sampled_link: None,
+            datagram_age: Duration::ZERO,
             pool: Pool::new(config.clone()),
             responder: Responder::new(&config),
             handshakes,

@@ -62,10 +62,9 @@ impl<T: 'static> Streams<T> {
             StreamFrame::Blocked { channel, offset, expected_length } => {
                 channels.recv.handle_blocked(channel, offset, expected_length)
             }
-            StreamFrame::Credit { channel, limit } => {
-                if channels.send.handle_credit(channel, limit) {
-                    channels.progress.record_consumption(Send(channel), now);
-                }
+            StreamFrame::Credit { channel, limit } => channels.handle_credit(now, channel, limit, None),
+            StreamFrame::PacedCredit { channel, limit, rate } => {
+                channels.handle_credit(now, channel, limit, Some(rate))
             }
             StreamFrame::Progress { channel, time } => {
                 let age = context.link.estimate_peer_time() - time;
@@ -192,6 +191,12 @@ impl<T: 'static> Channels<T> {
             && let Some(report) = self.clocks.create_report(key, context.link.now())
         {
             context.send_frame(StreamFrame::Timings { channel, is_sender: key == Send(channel), report });
+        }
+    }
+
+    fn handle_credit(&mut self, now: Time, channel: ChannelId, limit: u64, pacing_rate: Option<u64>) {
+        if self.send.handle_credit(channel, limit, pacing_rate) {
+            self.progress.record_consumption(Send(channel), now);
         }
     }
 

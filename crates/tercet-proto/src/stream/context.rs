@@ -10,7 +10,7 @@ use crate::link::{Backlog, LinkHandle, MAX_SHORT_STREAM_BYTES};
 use crate::memory::MemoryAccount;
 use crate::packet::ChannelId;
 use crate::timers::PROBE_INTERVAL;
-use crate::transfer::{Direction, TransferScheduler, Usage};
+use crate::transfer::{Direction, PacingSupport, TransferScheduler, Usage};
 use crate::{ClassId, ClassSet, Limit, LimitError, Time};
 
 pub(crate) struct StreamContext<'a, 'l> {
@@ -25,6 +25,15 @@ pub(crate) struct StreamContext<'a, 'l> {
 impl StreamContext<'_, '_> {
     pub(super) fn send_frame(&mut self, frame: StreamFrame) {
         self.link.write_message(|output| (self.encode_frame)(frame, output));
+    }
+
+    /// Includes the rate of the session's latest grant, if that is a paced one.
+    pub(super) fn send_credit(&mut self, channel: ChannelId, limit: u64) {
+        let frame = match self.find_pacing_rate(Direction::Incoming) {
+            Some(rate) => StreamFrame::PacedCredit { channel, limit, rate },
+            None => StreamFrame::Credit { channel, limit },
+        };
+        self.send_frame(frame);
     }
 
     /// Returns how many bytes the session's streams of one direction may hold or be promised.
@@ -133,6 +142,11 @@ impl StreamContext<'_, '_> {
             unacknowledged_bytes: held.unacknowledged,
             is_backlogged: held.unsent > 0,
             round_trip: self.link.min_round_trip(),
+            // Calls wait for payloads, which therefore keep the small grants that need not wait for a paced one.
+            pacing: match totals.stream_count > 0 && totals.payloads == 0 {
+                true => self.link.find_pacing_support(direction),
+                false => PacingSupport::Unavailable,
+            },
         };
         self.update_scheduler(direction, |scheduler, now, key| scheduler.report_usage(now, key, usage));
         if self.update_scheduler(direction, |scheduler, _, key| scheduler.poll_probe(key)) == Some(true) {
@@ -140,14 +154,18 @@ impl StreamContext<'_, '_> {
         }
     }
 
-    /// `min_length` is what the channel's length is known to reach.
-    pub(super) fn write_channel(&mut self, channel: ChannelId, bytes: Bytes, min_length: u64) {
+    /// `min_length` is what the channel's length is known to reach, and `peer_rate` the rate of its latest credit.
+    pub(super) fn write_channel(&mut self, channel: ChannelId, bytes: Bytes, min_length: u64, peer_rate: Option<u64>) {
         self.update_scheduler(Direction::Outgoing, |scheduler, now, key| {
             scheduler.record_transfer(now, key, bytes.len())
         });
         // Smaller grants indicate a rate at which datagrams cost little CPU time, and their losses are a useful signal.
         let is_bulk = min_length > MAX_SHORT_STREAM_BYTES.into() && bytes.len() >= 2 * MIN_WINDOW_BYTES;
-        _ = self.link.schedule().map(|(link, transport)| link.prepare_write(transport, is_bulk));
+        let rate = self.find_pacing_rate(Direction::Outgoing).into_iter().chain(peer_rate).min();
+        if let Some((link, transport)) = self.link.schedule() {
+            link.prepare_write(transport, is_bulk);
+            link.pace_write(transport.now, bytes.len(), rate);
+        }
         self.link.write_channel(channel, bytes);
     }
 
@@ -156,6 +174,10 @@ impl StreamContext<'_, '_> {
         if self.is_contended(Direction::Outgoing) {
             _ = self.link.schedule().map(|(link, _)| link.request_ack());
         }
+    }
+
+    fn find_pacing_rate(&mut self, direction: Direction) -> Option<u64> {
+        self.update_scheduler(direction, |scheduler, now, key| scheduler.find_pacing_rate(now, key))?
     }
 
     fn update_scheduler<T>(

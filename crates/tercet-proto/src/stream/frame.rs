@@ -37,6 +37,8 @@ define_wire_enum! {
         45 => Preempt(channel: ChannelId),
         /// The sender's answer. The payload is blocked at offset 0, and its bytes will use the sender's next channel ID.
         46 => Reopen(channel: ChannelId),
+        /// Like `Credit`. The bytes should leave on a connection, at up to `rate` a second. Needs `Features::PACING`.
+        47 => PacedCredit { channel: ChannelId, limit: u64, rate: u64 },
         /// From either end, before its `End`, `Abort` or `Stop`: what that end has measured.
         63 => Timings { channel: ChannelId, is_sender: bool, report: StreamReport },
     }

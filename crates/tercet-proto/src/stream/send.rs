@@ -4,7 +4,7 @@
 //! not wait for the session's streams.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::task::{Poll, ready};
+use std::task::Poll;
 
 use bytes::Bytes;
 
@@ -66,6 +66,8 @@ struct Sender {
     limit: Option<u64>,
     /// The rest of the chunk that the source last passed to `write`.
     held_bytes: usize,
+    /// From the latest credit, in bytes per second.
+    pacing_rate: Option<u64>,
     source: Source,
 }
 
@@ -201,7 +203,11 @@ impl Senders {
 
     /// Sends a non-empty prefix of `chunk`.
     pub fn write(&mut self, context: &mut StreamContext, channel: ChannelId, chunk: &mut Bytes) -> Poll<()> {
-        let capacity = ready!(self.poll_capacity(context, channel));
+        let Poll::Ready(capacity) = self.poll_capacity(context, channel) else {
+            // A source that was pending has lost its allowance, and holds the whole chunk.
+            self.channels.update(channel, |stream, _| stream.held_bytes = chunk.len());
+            return Poll::Pending;
+        };
         let is_batching = context.is_cpu_bound() && context.link.has_bulk_connection();
         let record_length = chunk.len().min(MAX_RECORD_DATA_BYTES);
         // The rest of a chunk would cost another grant and system call, so the scheduler charges it afterwards.
@@ -237,8 +243,9 @@ impl Senders {
     }
 
     /// Returns whether `limit` adds credit to a payload. Only the limit of a stream can fall.
-    pub fn handle_credit(&mut self, channel: ChannelId, limit: u64) -> bool {
+    pub fn handle_credit(&mut self, channel: ChannelId, limit: u64, pacing_rate: Option<u64>) -> bool {
         let is_added = self.channels.update(channel, |sender, _| {
+            sender.pacing_rate = pacing_rate;
             let Source::Payload(bytes) = &sender.source else {
                 sender.limit = Some(limit);
                 if sender.source == Source::Idle {
@@ -478,7 +485,7 @@ impl Sender {
     fn write(&mut self, context: &mut StreamContext, channel: ChannelId, bytes: Bytes) {
         self.offset += bytes.len() as u64;
         context.table.record_class_bytes(self.class, Outgoing, bytes.len());
-        context.write_channel(channel, bytes, self.offset.max(self.expected_length.unwrap_or(0)));
+        context.write_channel(channel, bytes, self.offset.max(self.expected_length.unwrap_or(0)), self.pacing_rate);
     }
 }
 

@@ -13,8 +13,10 @@ const PERIOD_SECONDS: u64 = 30;
 const QUEUE_PERIOD: Duration = Duration::from_millis(50);
 /// The node's queue may have doubled since they were made, and grown by this.
 const QUEUE_MARGIN: Duration = Duration::from_millis(4);
+/// A measured delay refutes guesses for up to two of these periods.
+const MEASURED_PERIOD: Duration = Duration::from_millis(20);
 /// A smaller difference may be the queue's own variation. Correcting those raised the base delays of a whole stampede.
-const MIN_GUESS_ERROR: Duration = Duration::from_millis(6);
+const MIN_GUESS_ERROR: Duration = Duration::from_millis(2);
 
 /// All durations are in units of `UNIT_MICROS`, and saturate at about a second.
 #[derive(smart_default::SmartDefault)]
@@ -48,17 +50,22 @@ impl BaseDelay {
         to_duration(delay)
     }
 
-    /// Returns `delay` without the part of an earlier guess that the node's present `queue_delay` refutes. A distant peer's
+    /// Whether its base contains no guess.
+    pub fn is_measured(&self) -> bool {
+        self.min_delay == 0
+    }
+
+    /// Returns `delay` without a part of the earlier guess, if the node's queue has not exceeded `max_delay`. A distant peer's
     /// first round trip looks like a nearby one behind a queue.
-    #[inline]
-    pub fn correct_guess(&mut self, delay: Duration, queue_delay: Duration) -> Duration {
-        let error = count_units(delay.saturating_sub(2 * queue_delay)).min(self.min_delay);
-        if to_duration(error) < MIN_GUESS_ERROR {
+    pub fn correct_guess(&mut self, delay: Duration, max_delay: Duration) -> Duration {
+        let error = delay.saturating_sub(max_delay);
+        if error < MIN_GUESS_ERROR {
             return delay;
         }
-        self.minimums = self.minimums.map(|minimum| minimum.saturating_add(error));
-        self.min_delay -= error;
-        delay - to_duration(error)
+        let correction = (count_units(error) / 2).min(self.min_delay);
+        self.minimums = self.minimums.map(|minimum| minimum.saturating_add(correction));
+        self.min_delay -= correction;
+        delay - to_duration(correction)
     }
 }
 
@@ -68,6 +75,29 @@ fn count_units(duration: Duration) -> u16 {
 
 fn to_duration(unit_count: u16) -> Duration {
     Duration::from_micros(u64::from(unit_count) * UNIT_MICROS)
+}
+
+/// The highest delays of a partition's sessions whose base delay contains no guess.
+#[derive(Default)]
+pub(super) struct MeasuredDelays {
+    /// Those of the previous and the current period.
+    maximums: [Option<Duration>; 2],
+    period_end: Time,
+}
+
+impl MeasuredDelays {
+    pub fn add_sample(&mut self, now: Time, delay: Duration) {
+        if now >= self.period_end {
+            self.maximums = [self.maximums[1].filter(|_| now < self.period_end + MEASURED_PERIOD), None];
+            self.period_end = now + MEASURED_PERIOD;
+        }
+        self.maximums[1] = self.maximums[1].max(Some(delay));
+    }
+
+    /// Returns `None` without samples in both periods.
+    pub fn find_maximum(&self, now: Time) -> Option<Duration> {
+        self.maximums[0].max(self.maximums[1]).filter(|_| self.maximums[0].is_some() && now < self.period_end)
+    }
 }
 
 /// What the sessions with transfers have measured recently, in all partitions.

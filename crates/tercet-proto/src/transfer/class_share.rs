@@ -132,6 +132,15 @@ impl ClassShare {
         self.shares.charge_class(class, byte_count as f64 * self.count_partitions(class));
     }
 
+    /// Returns the partition's part of the weights of the `waiting` classes, and of those that have recently had transfers.
+    pub fn compute_weight(&self, now: Time, waiting: ClassSet) -> f64 {
+        let is_recent =
+            |class: &ClassId| self.reported_at[class.get_index()].is_some_and(|time| now < time + 4 * REPORT_INTERVAL);
+        let known = self.node.lock().unwrap_or_else(PoisonError::into_inner).classes;
+        let classes = (known | waiting).iter().filter(|class| waiting.contains(*class) || is_recent(class));
+        classes.map(|class| self.shares.get_weight(class) / self.count_partitions(class)).sum()
+    }
+
     /// Keeps the partition's demand until its latest grant has passed the link at `end`, and longer if `is_waiting`.
     pub fn extend_demand(&mut self, class: ClassId, end: Time, is_waiting: bool) {
         let (heaviest, previous_end) = self.heaviest_grant;

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use super::PacingSupport;
 use super::exemption::{EXEMPTION_AGE, Exemption, MIN_EXEMPT_BYTES};
 use super::lengths::RecentLengths;
+use super::paced_grants::PacedGrant;
 use super::pacer::PacerStatus;
 use super::rate::MAX_QUEUE_DEPTH;
 use crate::time::Timer;
@@ -14,6 +16,13 @@ const TRICKLE_BYTES_PER_MILLISECOND: u64 = 64;
 /// A flow that was unused for this long starts anew.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_LONG_BYTES: u64 = 256 << 10;
+/// A shorter flow does not repay a dial and TCP's slow start.
+const MIN_DIALING_BYTES: u64 = 2 << 20;
+const INITIAL_PACED_BYTES: u64 = 64 << 10;
+/// Somewhat less than TCP's shortest timeout.
+const MIN_STALL: Duration = Duration::from_millis(150);
+/// What two busy nodes add to the round trip of a paced grant.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(2);
 /// A flow that has moved less, such as one that follows a log, takes too little CPU time to count as running.
 const MIN_RUNNING_BYTES: u64 = 32 << 10;
 /// A source that is pending for longer waits for something else than the CPU.
@@ -56,6 +65,12 @@ pub(super) struct Flow {
     pub other_requests: Vec<Request>,
     pub other_priorities: Vec<Priority>,
     pub round_trip: Duration,
+    pub pacing: PacingSupport,
+    /// The delivered bytes, which decay in two round trips.
+    recently_delivered_bytes: usize,
+    delivered_at: Time,
+    /// When it last got a grant with no bytes in flight.
+    resumed_at: Time,
     pub timer: Timer,
     /// While it is present, the flow is no part of the node's measurements and limits.
     pub exemption: Option<Box<Exemption>>,
@@ -74,6 +89,7 @@ pub(super) struct Grant {
     time: Time,
     /// Until when the flow counts as running if it has bytes in flight.
     pub expiry: Time,
+    pub paced: Option<PacedGrant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -161,7 +177,13 @@ impl Flow {
     }
 
     /// Ends its request. It counts as running for at most `lifetime` and two round trips.
-    pub fn receive_grant(&mut self, now: Time, byte_count: usize, is_by_age: bool, lifetime: Duration) {
+    pub fn receive_grant(
+        &mut self,
+        now: Time,
+        (byte_count, paced): (usize, Option<PacedGrant>),
+        is_by_age: bool,
+        lifetime: Duration,
+    ) {
         let is_for_held_bytes = self.request.is_some_and(|request| self.is_finishing_chunk(request));
         self.last_grant = Grant {
             byte_count,
@@ -169,14 +191,47 @@ impl Flow {
             is_by_age: is_by_age || (is_for_held_bytes && self.last_grant.is_by_age),
             is_for_held_bytes,
             time: now,
-            expiry: now + lifetime + 2 * self.round_trip,
+            expiry: Time::ZERO,
+            paced,
         };
+        self.resumed_at = if self.in_flight_bytes == 0 { now } else { self.resumed_at };
+        self.last_grant.expiry = self.compute_expiry(now, lifetime);
         // A session with a series of short transfers must not stay the oldest.
         if self.request.take().is_some_and(|request| request.ends_within(byte_count)) {
             self.passed_over_at = now;
         }
         // With a byte to spare, the source would produce another chunk.
         self.allowance = if is_for_held_bytes { byte_count.min(self.held_bytes) } else { byte_count };
+    }
+
+    /// Returns when bytes that are admitted `now` have been in flight for `lifetime` longer than their path needs.
+    pub fn compute_expiry(&self, now: Time, lifetime: Duration) -> Time {
+        now + lifetime
+            + 2 * (self.round_trip + self.last_grant.paced.map_or(Duration::ZERO, PacedGrant::compute_duration))
+    }
+
+    /// Returns whether its connection had stalled on a paced grant.
+    pub fn record_delivery(&mut self, now: Time, byte_count: usize) -> bool {
+        let elapsed = now - std::mem::replace(&mut self.delivered_at, now);
+        let period = 2 * (self.round_trip + ACKNOWLEDGEMENT_DELAY);
+        let remaining_bytes = self.recently_delivered_bytes as f64 * (-elapsed.div_duration_f64(period)).exp();
+        self.recently_delivered_bytes = (remaining_bytes as usize).saturating_add(byte_count);
+        self.last_grant.paced.is_some() && self.is_late() && elapsed.min(now - self.resumed_at) > MIN_STALL + 2 * period
+    }
+
+    /// A new connection's window, or a slow peer, would hold a larger grant back.
+    pub fn find_max_paced_bytes(&self) -> usize {
+        self.transferred_bytes.max(INITIAL_PACED_BYTES).try_into().unwrap_or(usize::MAX)
+    }
+
+    /// Whether its next grant is a paced one.
+    pub fn is_paceable(&self, status: &PacerStatus) -> bool {
+        let is_worthwhile = match self.pacing {
+            PacingSupport::Unavailable => false,
+            PacingSupport::NeedsConnection => self.find_length() >= MIN_DIALING_BYTES,
+            PacingSupport::Ready => self.is_long(),
+        };
+        is_worthwhile && status.allows_pacing
     }
 
     /// Whether it waits for a grant, and has no bytes on its path.
@@ -188,7 +243,10 @@ impl Flow {
     pub fn compute_priority(&self, request: Request, status: &PacerStatus) -> Priority {
         let Request { remaining_bytes, is_predicted, class } = request;
         let mut max_charged_bytes = status.max_flow_bytes.max(MIN_FLOW_LIMIT_BYTES);
-        if !is_predicted && !status.is_fallback {
+        if let Some(PacedGrant { byte_count, .. }) = self.last_grant.paced.filter(|_| !status.is_fallback) {
+            // One grant, and what its own path delivers in one and a half round trips.
+            max_charged_bytes += byte_count + self.recently_delivered_bytes / 4 * 3;
+        } else if !is_predicted && !status.is_fallback {
             let seconds = self.round_trip.saturating_sub(MAX_QUEUE_DEPTH).as_secs_f64();
             max_charged_bytes += (DISTANT_FLOW_SHARE * status.rate * seconds) as usize;
         }
@@ -227,7 +285,12 @@ impl Flow {
 
     /// Whether its transfers are worth a connection.
     pub fn is_long(&self) -> bool {
-        self.transferred_bytes.max(self.request.map_or(0, |request| request.remaining_bytes)) > MIN_LONG_BYTES
+        self.find_length() > MIN_LONG_BYTES
+    }
+
+    /// Returns a lower bound of its length.
+    fn find_length(&self) -> u64 {
+        self.transferred_bytes.max(self.request.map_or(0, |request| request.remaining_bytes))
     }
 
     /// Whether most of its bytes in flight have waited for its path.

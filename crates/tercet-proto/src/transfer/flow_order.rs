@@ -83,6 +83,11 @@ impl FlowOrder {
         self.queues[class.get_index()].age_share.select_flow(now)
     }
 
+    /// Returns the weight by which the partition's paced grants share the rate with those of others.
+    pub fn compute_weight(&self, now: Time) -> f64 {
+        self.class_share.as_ref().map_or(1.0, |share| share.compute_weight(now, self.classes))
+    }
+
     /// Returns the bytes that `class` must get to reach its share.
     pub fn count_owed_bytes(&self, class: ClassId) -> usize {
         self.class_share.as_ref().map_or(0, |share| share.count_owed_bytes(class))

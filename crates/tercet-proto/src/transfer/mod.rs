@@ -17,7 +17,9 @@ mod flow_order;
 mod foreign_delay;
 mod lengths;
 mod one_way_delay;
+mod paced_grants;
 mod pacer;
+mod pacing_gate;
 mod probe;
 mod rate;
 mod scheduler;
@@ -28,7 +30,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use self::base_delay::BaseDelay;
+use self::base_delay::{BaseDelay, MeasuredDelays};
 use self::one_way_delay::OneWayDelays;
 pub(crate) use self::scheduler::TransferScheduler;
 use crate::config::KIB;
@@ -56,6 +58,16 @@ pub(crate) struct Usage {
     pub held_bytes: usize,
     pub is_backlogged: bool,
     pub round_trip: Duration,
+    pub pacing: PacingSupport,
+}
+
+/// Whether the sender's kernel can pace a session's bytes.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum PacingSupport {
+    #[default]
+    Unavailable,
+    NeedsConnection,
+    Ready,
 }
 
 /// What a session was transferring when it measured a round trip.
@@ -65,6 +77,8 @@ pub(crate) enum Traffic {
     Datagrams,
     /// The round trip includes the wait behind the session's own bytes: in both sockets, and at the link of a slower peer.
     Connection,
+    /// The answer to a ping in a datagram, which has passed the bytes in the sockets.
+    Pong,
 }
 
 /// The delays of one session's path without queueing.
@@ -80,6 +94,7 @@ pub(crate) struct Transfers {
     schedulers: [TransferScheduler; 2],
     /// Peers at these addresses do not use the link, and their round trips would hide its queue.
     own_addresses: Vec<IpAddr>,
+    measured_delays: MeasuredDelays,
 }
 
 impl Transfers {
@@ -89,7 +104,11 @@ impl Transfers {
         let localhost = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
         let schedulers = [Direction::Outgoing, Direction::Incoming]
             .map(|direction| TransferScheduler::new(direction, link_mbit_per_s));
-        Self { schedulers, own_addresses: addresses.iter().filter_map(find_ip).chain(localhost).collect() }
+        Self {
+            schedulers,
+            own_addresses: addresses.iter().filter_map(find_ip).chain(localhost).collect(),
+            ..Self::default()
+        }
     }
 
     /// Must precede [`Self::create_partition`].
@@ -100,36 +119,46 @@ impl Transfers {
     /// Creates the schedulers of another partition, which share the node's rates.
     pub fn create_partition(&self, index: u8) -> Self {
         let schedulers = self.schedulers.each_ref().map(|scheduler| scheduler.create_partition(index));
-        Self { schedulers, own_addresses: self.own_addresses.clone() }
+        Self { schedulers, own_addresses: self.own_addresses.clone(), ..Self::default() }
     }
 
     /// Only sessions with transfers count, since others may use another interface.
     #[inline]
     pub fn add_round_trip(
         &mut self,
+        now: Time,
         key: SessionKey,
         peer: IpAddr,
         path: &mut PathDelays,
         times: [Time; 3],
         traffic: Traffic,
     ) {
-        let (now, sample, schedulers) = (times[2], times[2] - times[0], &mut self.schedulers);
+        let (sample, schedulers) = (times[2] - times[0], &mut self.schedulers);
         let find_queue_delay =
             || schedulers[0].find_queue_delay(now, sample).max(schedulers[1].find_queue_delay(now, sample));
         let mut delay = path.round_trip.add_sample(now, sample, find_queue_delay);
-        let queue_delays = schedulers.iter().filter_map(|scheduler| scheduler.get_queue_delay(now));
-        if let Some(queue_delay) = queue_delays.reduce(|sum, delay| sum + delay) {
-            delay = path.round_trip.correct_guess(delay, queue_delay);
+        if path.round_trip.is_measured() {
+            self.measured_delays.add_sample(now, delay);
+        } else if let Some(max_delay) =
+            self.measured_delays.find_maximum(now).filter(|_| traffic != Traffic::Connection)
+        {
+            delay = path.round_trip.correct_guess(delay, max_delay);
         }
         let delays = path.one_way.split_delay(times, delay);
-        let has_transfers =
-            traffic != Traffic::Messages || schedulers.iter().any(|scheduler| scheduler.is_probed(now, key));
+        let has_transfers = matches!(traffic, Traffic::Datagrams | Traffic::Connection)
+            || schedulers.iter().any(|scheduler| scheduler.is_probed(now, key, traffic == Traffic::Pong));
         let is_evidence = has_transfers && !self.own_addresses.contains(&peer);
         for (scheduler, delay) in schedulers.iter_mut().zip(delays) {
             if !scheduler.update_exemption(now, key, sample) && is_evidence {
-                scheduler.add_delay(now, delay, sample, traffic == Traffic::Connection);
+                scheduler.add_delay(now, delay, sample, traffic);
             }
         }
+    }
+
+    /// Whether a `Pong` may answer the ping of a scheduler.
+    #[inline]
+    pub fn is_probing(&self, now: Time) -> bool {
+        self.schedulers.iter().any(|scheduler| scheduler.probe.is_active(now))
     }
 
     /// Records a session that a peer has opened.

@@ -6,6 +6,8 @@ use super::Direction;
 use super::base_delay::RecentDelays;
 use super::contention::Contention;
 use super::exemption::{EXEMPTION_AGE, EXEMPTION_INTERVAL, MAX_EXEMPTION_BURST};
+use super::paced_grants::{MAX_PACED_GRANT_BYTES, PacedGrant, PacedGrants};
+use super::pacing_gate::PacingGate;
 use super::rate::{MAX_QUEUE_DEPTH, Observations, RateController};
 use crate::Time;
 use crate::config::{KIB, MIB};
@@ -53,6 +55,8 @@ pub(super) struct Pacer {
     payloads_free_at: Time,
     payloads_resume_at: Time,
     payload_pause_count: u8,
+    pub paced_grants: PacedGrants,
+    pub pacing_gate: PacingGate,
     pub contention: Contention,
     pub recent_delays: RecentDelays,
     congested_since: Time,
@@ -76,11 +80,14 @@ pub(super) struct PacerStatus {
     pub is_fallback: bool,
     pub rate: f64,
     pub queue_depth: Duration,
-    /// The lowest delay of the latest samples, if the link's rate is configured.
-    pub queue_delay: Option<Duration>,
     pub base_round_trip: Duration,
     /// Until when the samples of datagrams make those of connections unnecessary.
     pub measured_until: Time,
+    /// Whether long transfers on connections get paced grants.
+    pub allows_pacing: bool,
+    pub has_queue: bool,
+    /// The partitions that have one.
+    pub paced_count: u32,
 }
 
 /// The right to grant `byte_count` bytes from `start` on.
@@ -98,6 +105,7 @@ impl Pacer {
 
     pub fn status(&self) -> PacerStatus {
         let RateController { fallback, peak_round_trip, queue_depth, .. } = &self.controller;
+        let (paced_bytes, _, paced_count) = self.paced_grants.summarize();
         let (max_node_bytes, max_flow_bytes, charge_lifetime) = if fallback.is_active() {
             let horizon = match self.is_outgoing {
                 true => FALLBACK_HORIZON + fallback.min_round_trip(),
@@ -112,7 +120,7 @@ impl Pacer {
             (window.max(extended_window), window / FALLBACK_FLOW_COUNT, FALLBACK_CHARGE_LIFETIME)
         } else {
             let window = self.count_bytes((*peak_round_trip + MAX_BURST) * 6 / 5);
-            (window, self.count_bytes(*queue_depth / 16), CHARGE_LIFETIME)
+            (window + paced_bytes * 3 / 2, self.count_bytes(*queue_depth / 16), CHARGE_LIFETIME)
         };
         PacerStatus {
             contended_until: self.contention.find_end().max(self.congested_until),
@@ -123,9 +131,12 @@ impl Pacer {
             is_fallback: fallback.is_active(),
             rate: self.controller.rate,
             queue_depth: *queue_depth,
-            queue_delay: self.controller.get_reliable_delay(),
             base_round_trip: self.recent_delays.find_min_base(),
             measured_until: self.measured_until,
+            // On a fast link, a small grant is as large.
+            allows_pacing: self.pacing_gate.is_open && self.count_bytes(GRANT_DURATION) < MAX_PACED_GRANT_BYTES,
+            paced_count,
+            has_queue: self.controller.has_queue(),
         }
     }
 
@@ -156,8 +167,10 @@ impl Pacer {
     }
 
     /// Also charges the observed bytes that had no grant, or refunds unused ones.
-    pub fn add_observations(&mut self, now: Time, observations: Observations) {
+    pub fn add_observations(&mut self, now: Time, mut observations: Observations) {
         self.running_at = self.running_at.max(now);
+        let byte_count = observations.admitted_bytes;
+        self.charge_paced_grants(now, &mut observations);
         if let Some(min_base) = observations.min_base {
             self.recent_delays.add_samples(now, min_base, observations.max_delay);
         }
@@ -166,7 +179,9 @@ impl Pacer {
         }
         self.controller.observations.merge(observations);
         self.controller.update_rate(now);
-        let byte_count = observations.admitted_bytes;
+        if now < self.contention.find_end().max(self.congested_until) {
+            self.pacing_gate.update(now, &self.controller);
+        }
         let duration = self.compute_duration(byte_count.unsigned_abs());
         self.spare_time = self.spare_time.min(self.find_horizon());
         if byte_count < 0 {
@@ -182,6 +197,31 @@ impl Pacer {
                 self.record_backlog(now);
             }
         }
+    }
+
+    /// Charges the bytes that have left since the last call, and adds them to `observations`.
+    fn charge_paced_grants(&mut self, now: Time, observations: &mut Observations) {
+        let (admitted_bytes, delivered_bytes) =
+            self.paced_grants.advance(now, observations.admitted_bytes, std::mem::take(&mut observations.paced_bytes));
+        observations.admitted_bytes += admitted_bytes;
+        observations.delivered_bytes += delivered_bytes;
+        self.controller.lag = self.paced_grants.summarize().1;
+        let duration = self.compute_duration(admitted_bytes.unsigned_abs());
+        self.free_at = match admitted_bytes {
+            ..=0 => self.free_at.saturating_sub(duration),
+            _ => (self.free_at + duration).min(now + MAX_DEBT).max(self.free_at),
+        };
+    }
+
+    pub fn start_paced_grant(
+        &mut self,
+        now: Time,
+        (partition_index, weight): (u8, f64),
+        max_bytes: usize,
+    ) -> PacedGrant {
+        let (start, debt) = (self.find_earliest_start(now), self.free_at - now);
+        self.free_at = self.free_at.max(start);
+        self.paced_grants.start_grant((partition_index.into(), weight), start, self.controller.rate, debt, max_bytes)
     }
 
     /// Charges a message of `byte_count` bytes if the link is free. Its acknowledgement is not tracked.
@@ -227,6 +267,7 @@ impl Pacer {
     fn reserve_bytes(&mut self, now: Time, byte_count: usize) -> Reservation {
         let start = self.find_start(now);
         self.controller.observations.admitted_bytes += byte_count as isize;
+        self.paced_grants.record_unpaced_bytes(byte_count);
         self.free_at = start + self.compute_duration(byte_count);
         Reservation { start, byte_count }
     }

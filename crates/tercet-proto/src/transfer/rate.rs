@@ -61,9 +61,13 @@ pub(super) struct Observations {
     /// Refunds can make it negative.
     pub admitted_bytes: isize,
     pub delivered_bytes: usize,
+    /// The further delivered bytes of paced grants.
+    pub paced_bytes: usize,
     /// The delivered bytes that have waited in their own paths.
     pub late_bytes: usize,
     pub lost_bytes: u64,
+    /// Otherwise only connections have lost them.
+    pub has_lost_datagram: bool,
     /// A session holds far more admitted bytes than its limit.
     pub has_backlog: bool,
 }
@@ -96,7 +100,9 @@ impl Observations {
         self.has_datagram_sample |= other.has_datagram_sample;
         self.admitted_bytes += other.admitted_bytes;
         self.delivered_bytes += other.delivered_bytes;
+        self.paced_bytes += other.paced_bytes;
         self.lost_bytes += other.lost_bytes;
+        self.has_lost_datagram |= other.has_lost_datagram;
         self.has_backlog |= other.has_backlog;
     }
 }
@@ -126,6 +132,10 @@ pub(super) struct RateController {
     /// The delay at which the link's queue overflows.
     #[default(MAX_QUEUE_DEPTH)]
     pub queue_depth: Duration,
+    /// An average of the delay, which one late sample does not raise much.
+    pub standing_delay_seconds: f64,
+    /// How long a new rate takes to reach the link, since paced grants keep theirs.
+    pub lag: Duration,
 }
 
 impl RateController {
@@ -145,10 +155,13 @@ impl RateController {
         self.updated_at = self.updated_at + duration;
     }
 
-    /// A node that must find its link's rate makes the queue swing, and one low sample would then refute correct guesses of
-    /// base delays (`journal/decisions/streams/link-rate.md`).
-    pub fn get_reliable_delay(&self) -> Option<Duration> {
-        (self.max_rate < f64::MAX).then_some(self.delays.0)
+    pub fn get_estimate(&self) -> f64 {
+        self.capacity.estimate
+    }
+
+    /// Whether the latest samples show a queue on the node's link.
+    pub fn has_queue(&self) -> bool {
+        self.delays.0 >= MIN_QUEUE_DEPTH.mul_f64(EMPTY_SHARE)
     }
 
     pub fn find_base_round_trip(&self) -> Duration {
@@ -156,7 +169,7 @@ impl RateController {
     }
 
     pub fn find_round_duration(&self) -> Duration {
-        self.delays.1.max(MIN_ROUND_DURATION)
+        (self.delays.1 + self.lag).max(MIN_ROUND_DURATION)
     }
 
     /// Discards what was learned about a bottleneck that a transfer of `rate` has not shared.
@@ -170,7 +183,7 @@ impl RateController {
     /// Adjusts the rate if a period has ended.
     pub fn update_rate(&mut self, now: Time) {
         let (delay, round_trip) = self.observations.find_delays().unwrap_or(self.delays);
-        let (duration, round_duration) = (now - self.updated_at, round_trip.max(MIN_ROUND_DURATION));
+        let (duration, round_duration) = (now - self.updated_at, (round_trip + self.lag).max(MIN_ROUND_DURATION));
         if duration < round_duration / UPDATES_PER_ROUND {
             return;
         }
@@ -255,18 +268,25 @@ impl RateController {
 
     /// Consumes the observations of a period of `seconds`, which are `rounds` rounds.
     fn update_averages(&mut self, seconds: f64, rounds: f64, is_overloaded: bool) {
-        let Observations { admitted_bytes, delivered_bytes, max_delay, lost_bytes, .. } =
+        let Observations { admitted_bytes, delivered_bytes, max_delay, lost_bytes, has_lost_datagram, .. } =
             std::mem::take(&mut self.observations);
         let (round_trip, usage) = (self.delays.1, admitted_bytes as f64 / (self.rate * seconds));
         // Lost bytes fill the limit on bytes in flight, which then admits much less than the rate.
         let is_blocked = is_overloaded || (lost_bytes > 0 && usage > 0.125);
         update_average(&mut self.usage, if is_blocked { 1.0 } else { usage }, rounds);
         update_average(&mut self.throughput, delivered_bytes as f64 / seconds, rounds);
+        // The lag must not prolong the memory of a loss.
+        let rounds = (seconds / round_trip.max(MIN_ROUND_DURATION).as_secs_f64()).min(1.0);
+        update_average(&mut self.standing_delay_seconds, self.delays.0.min(MIN_ROUND_DURATION).as_secs_f64(), rounds);
         let lost_share = (lost_bytes as f64 / (self.capacity.estimate * seconds)).min(1.0);
         update_average(&mut self.loss_rate, lost_share, rounds / 8.0);
         self.peak_round_trip = round_trip.max(self.peak_round_trip.mul_f64(1.0 - ROUND_TRIP_DECAY * rounds));
         let grown_depth = self.queue_depth.mul_f64(1.0 + DEPTH_GROWTH * rounds);
-        let queue_depth = if lost_bytes > 0 { max_delay.max(self.queue_depth / 2) } else { grown_depth };
+        // TCP causes some loss at the link of each slower peer.
+        let has_overflowed = has_lost_datagram || (lost_bytes > 0 && self.loss_rate > REFERENCE_LOSS_RATE);
+        // Pings leave some periods without a sample.
+        let max_delay = if self.lag.is_zero() { max_delay } else { max_delay.max(self.delays.0) };
+        let queue_depth = if has_overflowed { max_delay.max(self.queue_depth / 2) } else { grown_depth };
         self.queue_depth = queue_depth.clamp(MIN_QUEUE_DEPTH, MAX_QUEUE_DEPTH);
     }
 }

@@ -9,13 +9,14 @@ use super::class_share::ClassShare;
 use super::concurrency::ConcurrencyLimit;
 use super::contention::{MESSAGE_PERIOD, TRANSFER_PERIOD};
 use super::exemption::{EXEMPTION_INTERVAL, Exemption};
-use super::flow::Flow;
+use super::flow::{Flow, Priority};
 use super::flow_order::{FlowOrder, Flows};
 use super::lengths::RecentLengths;
 use super::pacer::{FALLBACK_GRANT_BYTES, Pacer, PacerStatus, Reservation};
-use super::probe::{MIN_PROBED_RATE, Probe};
+use super::pacing_gate::MIN_PACED_RATE;
+use super::probe::{MIN_PROBED_RATE, PACED_PING_INTERVAL, Probe};
 use super::rate::Observations;
-use super::{Direction, MAX_UNSCHEDULED_BYTES, MIN_BULK_BYTES, Usage};
+use super::{Direction, MAX_UNSCHEDULED_BYTES, MIN_BULK_BYTES, Traffic, Usage};
 use crate::config::KIB;
 use crate::io::SessionKey;
 use crate::time::{Timer, TimerSet};
@@ -29,6 +30,8 @@ const MIN_NODE_LIMIT_BYTES: usize = 64 * KIB;
 const BUSY_GRANT_INTERVAL: Duration = Duration::from_millis(1);
 /// The longest that a single session's observations stay in its partition.
 const SYNC_INTERVAL: Duration = Duration::from_millis(1);
+/// A socket's rate exceeds that of its grant, so that it makes up for a late grant.
+const PACING_HEADROOM: f64 = 1.06;
 /// A deadline that is handled this late shows that the node was paused.
 const MIN_PAUSE: Duration = Duration::from_millis(8);
 
@@ -50,13 +53,16 @@ pub(crate) struct TransferScheduler {
     /// The session whose activity the pacer got last, and until when it counts.
     reported_activity: (SessionKey, Time),
     reservation: Option<Reservation>,
+    /// The session of the latest paced grant, and when that ends.
+    paced_session: SessionKey,
+    paced_until: Time,
     granted_at: Time,
     /// When the partition was last seen to run, and when its latest pause ended.
     running_at: Time,
     resumed_at: Option<Time>,
     pub(super) is_cpu_busy: bool,
     pub(super) concurrency: ConcurrencyLimit,
-    probe: Probe,
+    pub(super) probe: Probe,
 
     flows: Flows,
     queue: FlowOrder,
@@ -148,7 +154,8 @@ impl TransferScheduler {
             && self.update_pacer(now, |pacer| pacer.admit_exemption(now))
         {
             self.update_flow(now, key, |flow| {
-                (flow.request, flow.exemption) = (None, Some(Box::new(Exemption::new(now))))
+                (flow.request, flow.exemption) = (None, Some(Box::new(Exemption::new(now))));
+                flow.last_grant.paced = None;
             });
         }
         self.flows[&key].count_allowance(class)
@@ -199,6 +206,7 @@ impl TransferScheduler {
                 let unused_bytes = flow.allowance + flow.prepaid_bytes.saturating_sub(usage.expected_bytes);
                 (flow.allowance, flow.prepaid_bytes) = (0, flow.prepaid_bytes.min(usage.expected_bytes));
                 (flow.is_backlogged, flow.round_trip) = (usage.is_backlogged, usage.round_trip);
+                flow.pacing = usage.pacing;
                 flow.set_held_bytes(usage.held_bytes);
                 flow.set_in_flight(usage.expected_bytes + usage.unacknowledged_bytes);
                 let Some(exemption) = &mut flow.exemption else { return Some(unused_bytes) };
@@ -207,8 +215,14 @@ impl TransferScheduler {
             });
             let Some(unused_bytes) = unused_bytes else { return };
             self.observations.has_backlog |= usage.expected_bytes + usage.unacknowledged_bytes > MIN_NODE_LIMIT_BYTES;
-            self.refund_bytes(key, unused_bytes);
+            self.refund_bytes(now, key, unused_bytes);
         }
+    }
+
+    /// Returns the bytes per second at which the bytes of the session's latest grant must leave, if that is a paced one.
+    pub fn find_pacing_rate(&self, now: Time, key: SessionKey) -> Option<u64> {
+        let grant = self.flows.get(&key).filter(|_| self.is_contended(now))?.last_grant.paced?;
+        Some((grant.rate * PACING_HEADROOM) as u64)
     }
 
     /// Returns whether the session must send a ping.
@@ -236,23 +250,42 @@ impl TransferScheduler {
             return;
         }
         if is_contended {
-            self.observations.delivered_bytes += byte_count;
+            match flow.as_ref().is_some_and(|flow| flow.last_grant.paced.is_some()) {
+                true => self.observations.paced_bytes += byte_count,
+                false => self.observations.delivered_bytes += byte_count,
+            }
             self.observations.late_bytes += if flow.as_deref().is_some_and(Flow::is_late) { byte_count } else { 0 };
         }
-        if byte_count >= MIN_BULK_BYTES && flow.is_some() {
+        let Some(flow) = flow else { return };
+        if flow.record_delivery(now, byte_count) && !self.is_cpu_bound() {
+            self.update_pacer(now, |pacer| pacer.pacing_gate.record_stall(now));
+        }
+        if byte_count >= MIN_BULK_BYTES {
             self.record_activity(now, key, TRANSFER_PERIOD);
+        }
+    }
+
+    /// Records what the session's connection has retransmitted. Without a queue on this link, a slower peer's has overflowed.
+    /// A slow link has no paced grants, and its late bytes already show such losses.
+    pub fn record_retransmissions(&mut self, now: Time, key: SessionKey, byte_count: u64) {
+        if self.status.has_queue && self.status.rate >= MIN_PACED_RATE && !self.status.is_fallback {
+            self.add_loss(now, key, byte_count);
         }
     }
 
     /// Records a gap of `byte_count` bytes in the session's datagrams.
     pub fn record_loss(&mut self, now: Time, key: SessionKey, byte_count: u64) {
-        if byte_count > 0
+        self.observations.has_lost_datagram |= self.add_loss(now, key, byte_count);
+    }
+
+    /// Returns whether the loss counts for the node's link.
+    fn add_loss(&mut self, now: Time, key: SessionKey, byte_count: u64) -> bool {
+        let is_evidence = byte_count > 0
             && self.is_contended(now)
             && !self.update_exemption(now, key, Duration::MAX)
-            && self.lossy_session.replace(key).is_some_and(|last| last != key)
-        {
-            self.observations.lost_bytes += byte_count.min(MIN_NODE_LIMIT_BYTES as u64);
-        }
+            && self.lossy_session.replace(key).is_some_and(|last| last != key);
+        self.observations.lost_bytes += if is_evidence { byte_count.min(MIN_NODE_LIMIT_BYTES as u64) } else { 0 };
+        is_evidence
     }
 }
 
@@ -279,15 +312,20 @@ impl TransferScheduler {
         self.queue.count_flows(class)
     }
 
-    pub(super) fn add_delay(&mut self, now: Time, delay: Duration, round_trip: Duration, is_connection: bool) {
+    pub(super) fn add_delay(&mut self, now: Time, delay: Duration, round_trip: Duration, traffic: Traffic) {
+        let is_connection = traffic == Traffic::Connection;
         self.detect_pause(now);
         // The first packets after a pause have waited for its end.
         if self.resumed_at.is_some_and(|time| now - time < TIMER_GRANULARITY) || self.flows.is_empty() {
             return;
         }
+        let is_pacing = self.status.paced_count > 0 && self.is_contended(now);
+        // Pings go to the same few sessions, whose base delays are therefore exact.
+        if is_pacing && traffic != Traffic::Pong {
+            return;
+        }
         if is_connection && self.is_contended(now) && self.status.rate >= MIN_PROBED_RATE {
-            let waiters = self.queue.iter().rev().skip_while(|(priority, _)| priority.saturation > 0);
-            self.probe.request_ping(now, waiters.map(|&(_, key)| key), |key| self.flows[key].is_waiting());
+            self.request_ping(now, None);
             if now < self.status.measured_until {
                 return;
             }
@@ -297,6 +335,21 @@ impl TransferScheduler {
         // The queue of unscheduled transfers matters only to the base delays of new sessions.
         let unscheduled = Observations { min_base: sample.min_base, max_delay: delay, ..Observations::default() };
         self.observations.merge(if self.is_contended(now) { sample } else { unscheduled });
+        // The partition's next grant may be rounds away.
+        if is_pacing && now < self.paced_until + PACED_PING_INTERVAL {
+            self.update_pacer(now, |_| ());
+        }
+    }
+
+    fn request_ping(&mut self, now: Time, paced_session: Option<SessionKey>) {
+        let waiters = self.queue.iter().rev().skip_while(|(priority, _)| priority.saturation > 0);
+        self.probe.request_ping(now, waiters.map(|&(_, key)| key), |key| self.flows[key].is_waiting(), paced_session);
+    }
+
+    /// Returns when the partition must measure the queue during its paced grant.
+    fn find_ping_time(&self) -> Option<Time> {
+        let time = self.probe.requested_at + PACED_PING_INTERVAL * self.status.paced_count.max(1);
+        (time < self.paced_until).then_some(time)
     }
 
     /// Returns whether the session is exempt after a `round_trip`.
@@ -321,12 +374,6 @@ impl TransferScheduler {
         self.concurrency.record_cpu_usage(is_saturated, self.status.base_round_trip);
     }
 
-    /// Returns the lowest delay of the latest samples, if the link's rate is configured and they are recent.
-    #[inline]
-    pub(super) fn get_queue_delay(&self, now: Time) -> Option<Duration> {
-        self.status.queue_delay.filter(|_| self.status.measured_until > now)
-    }
-
     pub(super) fn record_new_session(&mut self, now: Time) {
         self.update_pacer(now, |pacer| pacer.contention.record_new_session(now));
     }
@@ -335,8 +382,8 @@ impl TransferScheduler {
         self.flows.get(&key).is_some_and(|flow| flow.request.is_some())
     }
 
-    pub(super) fn is_probed(&self, now: Time, key: SessionKey) -> bool {
-        self.probe.is_active(now) && self.flows.get(&key).is_some_and(Flow::is_waiting)
+    pub(super) fn is_probed(&self, now: Time, key: SessionKey, is_pong: bool) -> bool {
+        self.probe.is_active(now) && self.flows.get(&key).is_some_and(|flow| is_pong || flow.is_waiting())
     }
 
     #[inline]
@@ -364,8 +411,11 @@ impl TransferScheduler {
         let limit = self.status.max_node_bytes.max(MIN_NODE_LIMIT_BYTES);
         let is_at_limit = self.charged_bytes >= limit / 16 && self.node.charged_bytes.load(Relaxed) >= limit;
         let earliest = if self.is_cpu_busy { self.granted_at + BUSY_GRANT_INTERVAL } else { Time::ZERO };
-        let earliest = earliest.max(self.queue.find_turn_time());
-        (!is_at_limit).then(|| self.reservation.map_or(earliest, |reservation| reservation.start.max(earliest)))
+        let start = match self.flows[&key].is_paceable(&self.status) {
+            true => self.paced_until,
+            false => self.reservation.map_or(Time::ZERO, |reservation| reservation.start),
+        };
+        (!is_at_limit).then_some(start.max(earliest).max(self.queue.find_turn_time()))
     }
 
     /// Returns a queued session that has received an allowance, or that must send a ping.
@@ -374,29 +424,43 @@ impl TransferScheduler {
     }
 
     fn grant_next(&mut self, now: Time) -> Option<SessionKey> {
-        if self.observations.delivered_bytes > 0 {
+        if self.observations.delivered_bytes + self.observations.paced_bytes > 0 {
             self.update_pacer(now, |_| ());
         }
         self.find_grant_time().filter(|&time| time <= now)?;
         self.queue.request_turn(now, &self.flows, self.status.rate).then_some(())?;
-        if self.reservation.is_none() {
-            self.reservation = Some(self.update_pacer(now, |pacer| pacer.reserve_grant(now)));
+        let (Priority { class, .. }, first) = self.queue.find_first(&self.flows)?;
+        let mut reservation = None;
+        if !self.flows[&first].is_paceable(&self.status) {
+            if self.reservation.is_none() {
+                self.reservation = Some(self.update_pacer(now, |pacer| pacer.reserve_grant(now)));
+            }
+            reservation = Some(self.reservation.take_if(|reservation| reservation.start <= now)?);
+        } else if now < self.paced_until {
+            return None;
         }
-        let Reservation { byte_count, .. } = self.reservation.take_if(|reservation| reservation.start <= now)?;
         self.granted_at = now;
-        let class = self.queue.find_first(&self.flows)?.0.class;
         let oldest = self.queue.select_oldest_flow(now, class);
         let key = oldest.or_else(|| self.find_shortest_flow(now, class))?;
         self.switch_class(now, key, class);
-        let byte_count = self.extend_grant(key, class, byte_count);
+        let (byte_count, paced) = if reservation.is_none() && self.flows[&key].is_paceable(&self.status) {
+            let (index, max_bytes) = (self.partition_index, self.flows[&key].find_max_paced_bytes());
+            let weight = self.queue.compute_weight(now);
+            let grant = self.update_pacer(now, |pacer| pacer.start_paced_grant(now, (index, weight), max_bytes));
+            (self.paced_session, self.paced_until) = (key, grant.end);
+            (grant.byte_count, Some(grant))
+        } else {
+            let reservation = reservation.unwrap_or_else(|| self.update_pacer(now, |pacer| pacer.reserve_grant(now)));
+            (self.extend_grant(key, class, reservation.byte_count), None)
+        };
         let lifetime = self.status.charge_lifetime;
         let (is_by_age, allowance) = self.update_flow(now, key, |flow| {
-            flow.receive_grant(now, byte_count, oldest.is_some(), lifetime);
+            flow.receive_grant(now, (byte_count, paced), oldest.is_some(), lifetime);
             (flow.last_grant.is_by_age, flow.allowance)
         });
-        let end = now + Duration::from_secs_f64(byte_count as f64 / self.status.rate);
+        let end = paced.map_or(now + Duration::from_secs_f64(byte_count as f64 / self.status.rate), |grant| grant.end);
         self.queue.record_grant(class, byte_count, is_by_age, end);
-        self.refund_bytes(key, byte_count - allowance);
+        self.refund_bytes(now, key, byte_count - allowance);
         Some(key)
     }
 
@@ -417,12 +481,15 @@ impl TransferScheduler {
     }
 
     pub(super) fn next_deadline(&self) -> Option<Time> {
-        self.timers.next_deadline().into_iter().chain(self.find_grant_time()).min()
+        self.timers.next_deadline().into_iter().chain(self.find_grant_time()).chain(self.find_ping_time()).min()
     }
 
     /// Stops charging the bytes that a slow or paused peer has held for a whole `charge_lifetime`.
     pub(super) fn handle_timeout(&mut self, now: Time) {
         self.detect_pause(now);
+        if self.find_ping_time().is_some_and(|time| time <= now) {
+            self.request_ping(now, Some(self.paced_session).filter(|key| self.flows.contains_key(key)));
+        }
         while let Some(key) = self.timers.pop_expired(now) {
             self.update_flow(now, key, |flow| {
                 flow.timer = Timer::default();
@@ -438,7 +505,7 @@ impl TransferScheduler {
                 flow.select_request(class);
                 std::mem::take(&mut flow.allowance)
             });
-            self.refund_bytes(key, unused_bytes);
+            self.refund_bytes(now, key, unused_bytes);
         }
     }
 
@@ -459,14 +526,19 @@ impl TransferScheduler {
     }
 
     /// Returns the link's time for `byte_count` unused bytes of the session's grant.
-    fn refund_bytes(&mut self, key: SessionKey, byte_count: usize) {
+    fn refund_bytes(&mut self, now: Time, key: SessionKey, byte_count: usize) {
         if byte_count == 0 {
             return;
         }
-        self.observations.admitted_bytes -= byte_count as isize;
-        if let Some(reservation) = &mut self.reservation {
-            let duration = Duration::from_secs_f64(byte_count as f64 / self.status.rate);
-            reservation.start = reservation.start.saturating_sub(duration);
+        if self.flows.get(&key).is_some_and(|flow| flow.last_grant.paced.is_some()) {
+            let index = self.partition_index.into();
+            self.paced_until = self.update_pacer(now, |pacer| pacer.paced_grants.refund_bytes(index, byte_count));
+        } else {
+            self.observations.admitted_bytes -= byte_count as isize;
+            if let Some(reservation) = &mut self.reservation {
+                let duration = Duration::from_secs_f64(byte_count as f64 / self.status.rate);
+                reservation.start = reservation.start.saturating_sub(duration);
+            }
         }
         let Some(Flow { last_grant, .. }) = self.flows.get_mut(&key) else { return };
         let granted_bytes = byte_count.min(last_grant.byte_count);
@@ -550,7 +622,7 @@ impl TransferScheduler {
         if previous_charge == 0 || flow.charged_bytes == 0 {
             self.timers.disarm(&mut flow.timer, key);
         }
-        let expiry = (flow.charged_bytes > 0).then(|| now + self.status.charge_lifetime + 2 * flow.round_trip);
+        let expiry = (flow.charged_bytes > 0).then(|| flow.compute_expiry(now, self.status.charge_lifetime));
         if let Some(deadline) = expiry.or(flow.was_running.then(|| flow.find_running_end())) {
             self.timers.arm(&mut flow.timer, key, deadline);
         }

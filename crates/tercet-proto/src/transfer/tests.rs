@@ -239,8 +239,11 @@ impl Bottleneck {
             outcome.loss += lost_bytes / self.capacity;
             outcome.max_delay = outcome.max_delay.max(delay);
             let delay = delay + extra_delay;
-            let observations =
-                Observations { lost_bytes: lost_bytes as u64, ..create_observations(delay, 0.0, delivered_bytes) };
+            let observations = Observations {
+                lost_bytes: lost_bytes as u64,
+                has_lost_datagram: lost_bytes >= 1.0,
+                ..create_observations(delay, 0.0, delivered_bytes)
+            };
             self.feedback.push_back((self.now + BASE_ROUND_TRIP + delay, observations));
             while let Some((_, observations)) = self.feedback.pop_front_if(|(time, _)| *time <= self.now) {
                 self.controller.observations.merge(observations);
@@ -584,7 +587,7 @@ fn ping_a_waiting_session_and_ignore_the_delay_of_connections() {
     let (mut paths, mut byte_count) = (Vec::from_iter(keys.iter().map(|_| PathDelays::default())), 0);
     let mut add_sample = |transfers: &mut Transfers, now: Time, key, delay: Duration, traffic| {
         let times = [now.saturating_sub(BASE_ROUND_TRIP + delay), now.saturating_sub(MILLISECOND), now];
-        transfers.add_round_trip(key, peer, &mut paths[keys.binary_search(&key).unwrap()], times, traffic);
+        transfers.add_round_trip(now, key, peer, &mut paths[keys.binary_search(&key).unwrap()], times, traffic);
     };
     now = now + BASE_ROUND_TRIP;
     keys.iter().for_each(|&key| add_sample(&mut transfers, now, key, Duration::ZERO, Traffic::Messages));
@@ -651,7 +654,7 @@ fn run_all_transfers_while_other_work_saturates_the_cpu() {
 #[test]
 fn run_more_transfers_on_a_long_round_trip_while_the_cpu_is_saturated() {
     let ((mut transfers, _), mut now) = (queue_sessions(1000, Some(4_000_000)), Time::ZERO);
-    transfers[Outgoing].add_delay(now, Duration::ZERO, 10 * MILLISECOND, false);
+    transfers[Outgoing].add_delay(now, Duration::ZERO, 10 * MILLISECOND, Traffic::Datagrams);
     transfers.record_new_session(now + 5 * MILLISECOND);
     now = now + 100 * MILLISECOND;
     transfers[Outgoing].concurrency.period_bytes = MIB;
@@ -659,27 +662,29 @@ fn run_more_transfers_on_a_long_round_trip_while_the_cpu_is_saturated() {
     assert_eq!(count_pending_sources(&mut transfers, &mut now), 88);
 }
 
-#[test]
-fn correct_the_base_delay_of_a_distant_session_once_the_queue_is_empty() {
-    let (mut base_delay, sample) = (BaseDelay::default(), 14 * MILLISECOND);
-    // The sample, the node's queue, and the expected queueing delay.
-    for (sample, queue_ms, expected_ms) in [(sample, 6, 12), (sample, 0, 0), (sample + 8 * MILLISECOND, 0, 8)] {
-        let delay = base_delay.add_sample(Time::ZERO, sample, || 12 * MILLISECOND);
-        assert_eq!(base_delay.correct_guess(delay, queue_ms * MILLISECOND), expected_ms * MILLISECOND);
+/// A nearby session measures `queue_delay`, and three distant ones start beside it. Returns what those measure after 100 ms.
+fn measure_distant_delays(base_round_trip: Duration, queue_delay: Duration) -> [Duration; 3] {
+    let ((mut transfers, keys), mut paths) = (queue_sessions(10, Some(1 << 30)), <[PathDelays; 4]>::default());
+    let mut add_sample = |now: Time, index: usize, round_trip: Duration| {
+        let (peer, times) = (Ipv4Addr::new(10, 0, 0, 1).into(), [now.saturating_sub(round_trip), now, now]);
+        transfers.add_round_trip(now, keys[index], peer, &mut paths[index], times, Traffic::Datagrams);
+    };
+    let start = Time::ZERO + 200 * MILLISECOND;
+    add_sample(start, 0, MILLISECOND);
+    for now in (1..50).map(|step| start + 2 * step * MILLISECOND) {
+        add_sample(now, 0, MILLISECOND + queue_delay);
+        (1..4).for_each(|index| add_sample(now, index, base_round_trip + queue_delay));
     }
+    [1, 2, 3].map(|index| paths[index].round_trip.add_sample(start, base_round_trip + queue_delay, Duration::default))
 }
 
-/// K62.
 #[test]
-#[should_panic(expected = "an empty queue")]
+fn keep_a_guess_that_the_measured_queue_confirms() {
+    assert_eq!(measure_distant_delays(2 * MILLISECOND, 8 * MILLISECOND).map(|delay| delay.as_millis() >= 8), [true; 3]);
+}
+
+#[test]
 fn measure_no_queue_for_distant_sessions_that_start_beside_a_nearby_one() {
-    let (mut recent_delays, sample) = (RecentDelays::default(), 14 * MILLISECOND);
-    recent_delays.add_samples(Time::ZERO, MILLISECOND, Duration::ZERO);
-    let delays = [(); 3].map(|()| {
-        let mut base_delay = BaseDelay::default();
-        let delay = base_delay.add_sample(Time::ZERO, sample, || recent_delays.find_queue_delay(Time::ZERO, sample));
-        recent_delays.add_samples(Time::ZERO, sample - delay, delay);
-        delay
-    });
-    assert!(delays.iter().all(|&delay| delay <= 4 * MILLISECOND), "an empty queue has the delays {delays:?}");
+    let delays = measure_distant_delays(14 * MILLISECOND, Duration::ZERO);
+    assert!(delays.iter().all(|&delay| delay <= 2 * MILLISECOND), "an empty queue has the delays {delays:?}");
 }

@@ -24,14 +24,14 @@ const CENTER: usize = 0;
 const RECIPIENT: usize = 1;
 
 #[tercet::interface]
-trait Store {
+pub(super) trait Store {
     async fn append(&self, bytes: Bytes);
     async fn upload(&self, stream: ByteStream);
     async fn assign(&self, store: StoreRef) -> Result<(), String>;
 }
 
 /// Counts the bytes that it receives.
-struct Host(Arc<AtomicUsize>);
+pub(super) struct Host(pub Arc<AtomicUsize>);
 
 impl Store for Host {
     async fn append(&self, bytes: Bytes) {

@@ -8,6 +8,8 @@ mod cpu_overload;
 mod disk;
 #[cfg(test)]
 mod invariants;
+#[cfg(test)]
+mod kernel_pacing;
 mod mailbox;
 mod network;
 #[cfg(test)]

@@ -57,6 +57,8 @@ pub struct Network {
     /// From each rack and toward it.
     pub uplinks: Vec<[Queue; 2]>,
     pub random: Random,
+    /// What sockets with a pacing rate have sent through a bottleneck.
+    pub paced_bytes: usize,
     pub restarts: RestartPlan,
 }
 
@@ -79,6 +81,7 @@ impl Network {
         Self {
             machines: plan.nodes.iter().enumerate().map(|(index, node)| create_machine(index, node.link)).collect(),
             uplinks: Vec::new(),
+            paced_bytes: 0,
             random: Random::new(!plan.seed),
             restarts: plan.restarts.clone(),
         }

@@ -12,7 +12,7 @@ use tercet::platform::{Listener, StreamSocket};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::congestion::{HEADER_BYTES, send_segments};
+use super::congestion::{HEADER_BYTES, SEGMENT_BYTES, SocketState, send_segments};
 use super::mailbox::Mailbox;
 use super::network::{Network, Port};
 use crate::workload::to_address;
@@ -38,6 +38,7 @@ pub struct TcpSocket {
     outgoing: Arc<Mutex<Pipe>>,
     /// The input of the task that sends for the kernel, on a path with a bottleneck.
     writes: Option<UnboundedSender<Bytes>>,
+    state: Arc<Mutex<SocketState>>,
 }
 
 impl TcpSocket {
@@ -57,13 +58,14 @@ impl TcpSocket {
     }
 
     fn new(network: &Arc<Mutex<Network>>, nodes: [usize; 2], [incoming, outgoing]: [Arc<Mutex<Pipe>>; 2]) -> Self {
+        let state = Arc::<Mutex<SocketState>>::default();
         let writes = network.lock().has_bottleneck(nodes).then(|| {
             let ((sender, receiver), pipe) = (unbounded_channel(), outgoing.clone());
             let deliver = move |arrival_time, segment| pipe.lock().segments.append(arrival_time, segment);
-            tokio::spawn(send_segments(network.clone(), nodes, receiver, deliver));
+            tokio::spawn(send_segments(network.clone(), nodes, receiver, state.clone(), deliver));
             sender
         });
-        Self { network: network.clone(), nodes, incoming, outgoing, writes }
+        Self { network: network.clone(), nodes, incoming, outgoing, writes, state }
     }
 
     fn send_bytes(&self, pipe: &mut Pipe, bytes: Bytes) {
@@ -125,6 +127,14 @@ impl StreamSocket for TcpSocket {
             self.send_bytes(&mut pipe, Bytes::copy_from_slice(&bytes[..length]));
         }
         Poll::Ready(Ok(length))
+    }
+
+    fn set_pacing_rate(&self, rate: Option<u64>) {
+        self.state.lock().pacing_rate = rate;
+    }
+
+    fn count_retransmissions(&self) -> Option<(u32, u32)> {
+        Some((self.state.lock().retransmission_count, SEGMENT_BYTES as u32))
     }
 
     fn shutdown(&self) -> io::Result<()> {

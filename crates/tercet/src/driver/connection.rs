@@ -37,8 +37,8 @@ impl ConnectionState {
 
     /// Lends the writer with the connection's next record, unless it is in use or the connection's task needs it.
     pub(crate) fn poll_record(&mut self, endpoint: &mut Endpoint) -> Option<(Box<RecordWriter>, Record)> {
-        let writer = self.idle_writer.as_ref().filter(|_| !self.needs_task())?;
-        let record = endpoint.connection(writer.connection).poll_record()?;
+        (!self.needs_task()).then_some(())?;
+        let record = self.idle_writer.as_mut()?.poll_record(endpoint)?;
         self.idle_writer.take().zip(Some(record))
     }
 
@@ -177,11 +177,11 @@ impl Connection {
         let Some(connection) = state.connections.get_mut(&self.id) else { return (WriteStep::Shutdown, true) };
         let writer = own_writer.or_else(|| connection.idle_writer.take());
         connection.is_writer_awaited = writer.is_none();
-        let Some(writer) = writer else { return (WriteStep::Wait, false) };
+        let Some(mut writer) = writer else { return (WriteStep::Wait, false) };
         if !writer.is_flushed() {
             return (WriteStep::Write(writer, None), false);
         }
-        match state.endpoint.connection(self.id).poll_record() {
+        match writer.poll_record(&mut state.endpoint) {
             Some(record) => (WriteStep::Write(writer, Some(record)), true),
             None if connection.is_shutdown_requested => (WriteStep::Shutdown, true),
             None => {

@@ -30,6 +30,7 @@ pub mod platform;
 mod read_threshold;
 mod record_writer;
 mod request;
+mod send_options;
 mod shares;
 mod spin;
 mod starvation;
@@ -37,7 +38,6 @@ mod supervisor;
 mod throttled;
 mod timer;
 mod turn;
-mod unsent_limit;
 mod watchdog;
 mod yielded;
 

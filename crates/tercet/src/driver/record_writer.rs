@@ -10,10 +10,10 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker, ready};
 
-use tercet_proto::{ConnectionId, Record, Time};
+use tercet_proto::{ConnectionId, Endpoint, Record, Time};
 
 use super::platform::StreamSocket;
-use super::unsent_limit::UnsentLimit;
+use super::send_options::SendOptions;
 
 thread_local! {
     /// The buffer for encrypted records. A connection holds it only during a write, so an idle one has no buffer.
@@ -24,7 +24,9 @@ pub(crate) struct RecordWriter {
     pub connection: ConnectionId,
     /// Weak, so that no socket is closed under the partition's lock.
     socket: Weak<dyn StreamSocket>,
-    unsent_limit: UnsentLimit,
+    options: SendOptions,
+    /// What the kernel has retransmitted, and the endpoint does not know yet.
+    retransmitted_bytes: u64,
     buffer: Vec<u8>,
     /// The part of `buffer` that the socket has not accepted.
     unwritten: Range<usize>,
@@ -34,8 +36,16 @@ pub(crate) struct RecordWriter {
 
 impl RecordWriter {
     pub(super) fn new(connection: ConnectionId, socket: &Arc<dyn StreamSocket>) -> Box<Self> {
-        let (socket, unsent_limit) = (Arc::downgrade(socket), UnsentLimit::default());
-        Box::new(Self { connection, socket, unsent_limit, buffer: Vec::new(), unwritten: 0..0, error: None })
+        let (socket, options, buffer) = (Arc::downgrade(socket), SendOptions::default(), Vec::new());
+        Box::new(Self { connection, socket, options, retransmitted_bytes: 0, buffer, unwritten: 0..0, error: None })
+    }
+
+    /// Returns the connection's next record. Requires [`Self::is_flushed`].
+    pub(super) fn poll_record(&mut self, endpoint: &mut Endpoint) -> Option<Record> {
+        if let byte_count @ 1.. = std::mem::take(&mut self.retransmitted_bytes) {
+            endpoint.connection(self.connection).record_retransmissions(byte_count);
+        }
+        endpoint.connection(self.connection).poll_record()
     }
 
     /// Whether the socket has accepted the whole of the latest record.
@@ -46,12 +56,12 @@ impl RecordWriter {
     /// Encrypts `record`, and writes as much as the socket accepts at once. Returns the record's length. Requires
     /// [`Self::is_flushed`].
     pub fn write_record(&mut self, now: Time, record: Record) -> usize {
+        if let Some(socket) = self.socket.upgrade() {
+            self.retransmitted_bytes += self.options.update_socket(&*socket, now, &record).unwrap_or(0);
+        }
         self.buffer = RECORD_BUFFER.take();
         let length = record.seal(&mut self.buffer).len();
         self.unwritten = 0..length;
-        if let Some(byte_count) = self.unsent_limit.record_write(now, length) {
-            self.socket.upgrade().inspect(|socket| socket.set_unsent_limit(byte_count));
-        }
         if let Poll::Ready(result) = self.poll_flush(&mut Context::from_waker(Waker::noop())) {
             self.error = result.err();
         }

@@ -62,6 +62,11 @@ impl ConnectionHandle<'_> {
         record
     }
 
+    /// Reports that the kernel has retransmitted `byte_count` further bytes. See [`Record::is_scheduled`].
+    pub fn record_retransmissions(&mut self, byte_count: u64) {
+        self.update_link(|link, _| link.record_retransmissions(byte_count));
+    }
+
     /// Handles the next packet in `reader`, and returns whether there may be another.
     fn handle_record(&mut self, reader: &mut RecordReader) -> bool {
         self.update_link(|link, _| link.get()?.receive_key().map(|key| reader.set_key(key)));

@@ -39,6 +39,7 @@ impl Endpoint {
         // A queued wormhole can carry a call that was made after `time`.
         self.0.run_tasks();
         self.0.tables.arrival_time = time.min(self.0.tables.now);
+        self.0.transport.datagram_age = self.0.tables.now - time;
         self.0.transport.counters.bytes_received += contents.len() as u64;
         let source = Source { local_ip, ..Source::datagram(canonicalize(source)) };
         let mut batch = DatagramBatch::new(contents, segment_size);

@@ -201,6 +201,12 @@ fn encode_the_frames_of_preemption_as_stored() {
 }
 
 #[test]
+fn encode_the_frames_of_pacing_as_stored() {
+    assert_eq!(StreamFrame::PacedCredit { channel: ChannelId(7), limit: 2, rate: 3 }.encode_to_vec(), [47, 7, 2, 3]);
+    assert_eq!(packet::Frame::Retransmitted(2).encode_to_vec(), [17, 1, 2]);
+}
+
+#[test]
 fn decode_the_stored_frames() {
     let (rpc_frames, packet_frames) = load_stored_frames();
     for (stored, expected) in rpc_frames.iter().zip(encode_rpc_frames()) {

@@ -10,7 +10,7 @@ use self::payload::{Payload, Payloads};
 use super::buffer::RecvBuffer;
 use super::usage::{ChannelMap, Metered, Usage};
 use super::window::{BULK_WINDOW_BYTES, Window};
-use super::{INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, PayloadKind, StreamContext, StreamFrame, StreamId};
+use super::{INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, PayloadKind, StreamContext, StreamId};
 use crate::deficit::Deficit;
 use crate::link::Backlog;
 use crate::memory::Category;
@@ -382,7 +382,7 @@ impl Receiver {
 
     fn send_limit(&mut self, context: &mut StreamContext, channel: ChannelId, limit: u64) {
         (self.limit, self.max_limit) = (limit, self.max_limit.max(limit));
-        context.send_frame(StreamFrame::Credit { channel, limit });
+        context.send_credit(channel, limit);
     }
 }
 

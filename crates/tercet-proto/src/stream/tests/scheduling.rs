@@ -151,3 +151,13 @@ fn give_a_stream_a_part_of_the_grants_of_a_session_that_always_has_payloads() {
         assert!((400 * KIB..2 * MIB).contains(&stream_bytes), "stream_bytes={stream_bytes}");
     }
 }
+
+#[test]
+fn rank_a_stream_by_a_chunk_that_has_found_no_allowance() {
+    let mut pair = create_congested_pair(Outgoing);
+    let (writer, _) = pair.open_sized_stream(TIMEOUT, Some(4_000_000));
+    assert_eq!(pair.sender.write(writer, 100_000), 0);
+    pair.exchange_frames();
+    let scheduler = &pair.sender.link.transfers[Outgoing];
+    assert_eq!(scheduler.find_queued_remainder(Default::default(), 0), Some(100_000));
+}

@@ -1,6 +1,7 @@
 //! Operations on UDP sockets that only Linux has.
 
 use std::io::{self, IoSlice};
+use std::mem::offset_of;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::atomic::AtomicI64;
@@ -9,8 +10,8 @@ use std::time::Duration;
 
 use nix::libc;
 use nix::sys::socket::{
-    ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmsg, sendmmsg, setsockopt,
-    sockopt,
+    ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, getsockopt, recvmsg, sendmmsg,
+    setsockopt, sockopt,
 };
 use rustix::time::{ClockId, clock_gettime};
 use tercet_proto::DatagramError;
@@ -24,6 +25,28 @@ const INITIATOR_OFFSET: u32 = 10;
 const SESSION_OFFSET: u32 = 1;
 const IPV4_AND_UDP_HEADER_BYTES: usize = 28;
 const IPV6_AND_UDP_HEADER_BYTES: usize = 48;
+
+#[derive(Clone)]
+struct MaxPacingRate;
+nix::setsockopt_impl!(MaxPacingRate, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, u32, sockopt::SetStruct<u32>);
+
+/// The fields of `tcp_info` that every kernel has.
+type TcpInfoFields = [u32; 26];
+#[derive(Clone, Copy)]
+struct TcpInfo;
+nix::getsockopt_impl!(TcpInfo, libc::IPPROTO_TCP, libc::TCP_INFO, TcpInfoFields, sockopt::GetStruct<TcpInfoFields>);
+
+/// Returns the number of segments that the connection has retransmitted, and their maximum size.
+pub(super) fn count_retransmissions(socket: &impl AsFd) -> io::Result<(u32, u32)> {
+    let fields = getsockopt(socket, TcpInfo)?;
+    let get_field = |offset: usize| fields[offset / size_of::<u32>()];
+    Ok((get_field(offset_of!(libc::tcp_info, tcpi_total_retrans)), get_field(offset_of!(libc::tcp_info, tcpi_snd_mss))))
+}
+
+/// TCP paces by itself if the interface has no `fq` discipline. After a failure, each grant leaves as a burst.
+pub(super) fn set_pacing_rate(socket: &impl AsFd, rate: Option<u64>) {
+    _ = setsockopt(socket, MaxPacingRate, &rate.and_then(|rate| rate.try_into().ok()).unwrap_or(u32::MAX));
+}
 
 /// `quinn-udp` requests control messages that the endpoint does not use. A failure to disable them costs only time.
 pub(super) fn disable_unused_metadata(socket: &UdpSocket, reports_local_ip: bool) {

@@ -209,6 +209,14 @@ pub trait StreamSocket: Send + Sync {
     /// Makes `poll_readable` wait until the kernel holds `byte_count` bytes, or the stream has ended.
     fn set_read_threshold(&self, _byte_count: usize) {}
 
+    /// Limits the bytes per second at which the kernel sends, also for bytes that it already holds.
+    fn set_pacing_rate(&self, _rate: Option<u64>) {}
+
+    /// Returns the number of segments that the connection has retransmitted, and their maximum size.
+    fn count_retransmissions(&self) -> Option<(u32, u32)> {
+        None
+    }
+
     /// Closes the write half.
     fn shutdown(&self) -> io::Result<()>;
 }

@@ -18,7 +18,7 @@ use super::resolver::{Resolver, look_up_host};
 use super::udp::UdpSocket;
 use super::{BoxFuture, Listener, Platform, Sockets, StreamSocket};
 use crate::Config;
-use crate::driver::unsent_limit::MIN_UNSENT_BYTES;
+use crate::driver::send_options::MIN_UNSENT_BYTES;
 
 const ACCEPT_QUEUE_LENGTH: i32 = 4096;
 /// An ephemeral TCP port can be in use for UDP.
@@ -253,6 +253,16 @@ impl StreamSocket for TcpStream {
         _ = nix::sys::socket::setsockopt(self, ReceiveLowWatermark, &byte_count);
     }
 
+    #[cfg(target_os = "linux")]
+    fn set_pacing_rate(&self, rate: Option<u64>) {
+        super::linux::set_pacing_rate(self, rate);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn count_retransmissions(&self) -> Option<(u32, u32)> {
+        super::linux::count_retransmissions(self).ok()
+    }
+
     fn shutdown(&self) -> io::Result<()> {
         SockRef::from(self).shutdown(Shutdown::Write)
     }
@@ -264,6 +274,23 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    /// A pause can only prolong the transfer.
+    #[tokio::test]
+    async fn kernel_enforces_the_pacing_rate() -> io::Result<()> {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let mut sender = TcpStream::connect(listener.local_addr()?).await?;
+        let ((mut receiver, _), start) = (listener.accept().await?, std::time::Instant::now());
+        let (bytes, mut buffer) = (vec![0; 4_000_000], vec![0; 4_000_000]);
+        sender.set_pacing_rate(Some(20_000_000));
+        tokio::try_join!(sender.write_all(&bytes), receiver.read_exact(&mut buffer))?;
+        assert!(start.elapsed() > Duration::from_millis(100), "elapsed={:?}", start.elapsed());
+        let (count, segment_bytes) = sender.count_retransmissions().unwrap();
+        assert!(count < 100 && (536..=65_536).contains(&segment_bytes), "count={count} segment_bytes={segment_bytes}");
+        Ok(())
+    }
 
     #[tokio::test]
     async fn kernel_steers_each_packet_to_its_partition() -> io::Result<()> {

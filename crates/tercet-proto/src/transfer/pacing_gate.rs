@@ -1,0 +1,57 @@
+//! When a link can do without small grants (`journal/decisions/streams/kernel-pacing.md`).
+//!
+//! Those cost more CPU time than paced ones, but let the rate change at once, and are the shorter bursts.
+
+use std::time::Duration;
+
+use super::rate::RateController;
+use crate::Time;
+
+/// In bytes per second. On a slower link, the smallest paced grant would outlast many rounds of the controller.
+pub(super) const MIN_PACED_RATE: f64 = 5e6;
+/// The controller still searches for the link's rate until its estimate has not changed by this factor for `SETTLING_PERIOD`.
+const SEARCH_RATIO: f64 = 1.5;
+const SETTLING_PERIOD: Duration = Duration::from_millis(100);
+/// A shorter queue does not hold the kernel's bursts, and the overlap of two paced grants.
+const MIN_QUEUE_DEPTH: Duration = Duration::from_micros(2500);
+/// A short queue, or two stalled connections within `STALL_PERIOD`, stop paced grants for this long.
+const PAUSE: Duration = Duration::from_secs(2);
+const STALL_PERIOD: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct PacingGate {
+    settled_estimate: f64,
+    stalled_at: Option<Time>,
+    closed_until: Time,
+    /// Until when a loss shows that the queue is short, and a delay that it is not.
+    short_until: Time,
+    deep_until: Time,
+    pub is_open: bool,
+}
+
+impl PacingGate {
+    /// Call it while transfers need grants.
+    pub fn update(&mut self, now: Time, controller: &RateController) {
+        let estimate = controller.get_estimate();
+        if !(self.settled_estimate / SEARCH_RATIO..self.settled_estimate * SEARCH_RATIO).contains(&estimate) {
+            (self.settled_estimate, self.closed_until) = (estimate, self.closed_until.max(now + SETTLING_PERIOD));
+        }
+        // Bursts of datagrams also overflow a deeper queue, between two samples.
+        if controller.standing_delay_seconds > MIN_QUEUE_DEPTH.as_secs_f64() {
+            (self.short_until, self.deep_until) = (now, now + 2 * PAUSE);
+        } else if controller.queue_depth < MIN_QUEUE_DEPTH && now >= self.deep_until {
+            self.short_until = now + PAUSE;
+        }
+        self.is_open = now >= self.closed_until.max(self.short_until)
+            && estimate >= MIN_PACED_RATE
+            && !controller.fallback.is_active();
+    }
+
+    /// Records a connection that has stalled on a paced grant. Such a grant is too long for a slow peer, and a short queue on the
+    /// sender's own interface drops its bursts without any retransmission.
+    pub fn record_stall(&mut self, now: Time) {
+        if self.stalled_at.replace(now).is_some_and(|time| now - time < STALL_PERIOD) {
+            (self.closed_until, self.is_open) = (now + PAUSE, false);
+        }
+    }
+}
