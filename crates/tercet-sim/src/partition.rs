@@ -55,7 +55,14 @@ impl Partition {
     pub fn is_empty(&self) -> bool {
         let mut statistics = self.application.endpoint.statistics();
         statistics.counters = Default::default();
-        statistics == Statistics::default() && self.handshakes.is_empty() && !self.application.has_objects()
+        // A class has gauges beside its counters.
+        let are_classes_empty = std::mem::take(&mut statistics.classes)
+            .values()
+            .all(|class| class.hosted_reference_count + class.queued_call_count + class.queued_transfer_count == 0);
+        are_classes_empty
+            && statistics == Statistics::default()
+            && self.handshakes.is_empty()
+            && !self.application.has_objects()
     }
 
     /// Polls the endpoint in the order that it documents. Returns whether the endpoint was mutated again.
