@@ -28,7 +28,7 @@ All failures were in the seeds without other faults, where every operation must 
 | Seeds | Defect | Fix |
 |---|---|---|
 | 5 of 200 | The gift of a restored reference was never confirmed, unless its giver made another call. The successor knew the position of the previous gift, and no `Skip` followed. This also happened after a crash, where no check required a gift to succeed. | A restoration counts as a gap in the positions. |
-| 4 of 200 | A gift of a reference that was revoked just before the restart failed with `HostRestarted`. | The record has the errors of broken references. |
+| 4 of 200, then 1 of 2,000 | A gift of a reference that was revoked just before the restart failed with `HostRestarted`. | The record has the errors of broken references, and of those whose revocation is still in a mailbox. |
 | 2 of 800 | After a pause of 1 s, one holder was silent for 3 s, which outlasted the next suspension. Its handshake had waited in the kernel, and became its first round trip. One lost packet then cost three times that. | A handshake of over 250 ms gives no sample. |
 | 1 of 1,000 | Without a record, the certificates of a holder without UDP waited for its restoration's handshake, which got `Retry` while the host waited for those certificates. | Only lookups get `Retry` then. |
 | 1 of 4,000 | One refused certificate failed all that waited for its handshake and named the same incarnation. That inference was right only before certificates were inherited. | It needs the same issuing session and the right recipient. |

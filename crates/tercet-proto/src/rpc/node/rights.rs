@@ -83,6 +83,10 @@ impl Rights {
         self.groups().iter().map(find_name).collect()
     }
 
+    pub fn is_revoked(&self) -> bool {
+        self.groups().iter().any(|group| lock(&group.members).is_none())
+    }
+
     pub fn add_group(&mut self, group: Arc<RevocationGroup>) {
         if !self.groups().iter().any(|other| Arc::ptr_eq(other, &group)) {
             Arc::make_mut(self.restrictions.get_or_insert_default()).groups.push(group);

@@ -83,8 +83,8 @@ impl Exports {
         let mut exports =
             Vec::from_iter(self.iter().filter_map(|(number, export)| create_export_entry(number, export, tables)));
         exports.sort_unstable_by_key(|export| export.number);
-        let find_error = |(number, export): (_, &Export)| Some(BrokenExport { number, error: export.error()?.clone() });
-        let mut broken_exports = Vec::from_iter(self.iter().filter_map(find_error));
+        let mut broken_exports =
+            Vec::from_iter(self.iter().filter_map(|(number, export)| create_broken_export(number, export)));
         broken_exports.sort_unstable_by_key(|export| export.number);
         Some(IssuerEntry {
             incarnation: tables.node.get_incarnation(),
@@ -138,4 +138,10 @@ fn create_export_entry(number: ReferenceNumber, export: &Export, tables: &Tables
         fences: export.drops.create_fence_bound(export.queue.first_unfinished()),
         classes: export.rights.save_classes(&tables.node.classes),
     })
+}
+
+/// A revocation from another partition may not have reached the export yet.
+fn create_broken_export(number: ReferenceNumber, export: &Export) -> Option<BrokenExport> {
+    let error = export.error().cloned().or(export.rights.is_revoked().then_some(ReferenceError::Revoked))?;
+    Some(BrokenExport { number, error })
 }
