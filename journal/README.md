@@ -64,7 +64,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [overloaded-host](decisions/handoffs/overloaded-host.md) | A busy host lists the peers that its queue has no room for, and invites the next one whenever a handshake starts. Reserved times were tried first, and failed whenever the host was slower during the stampede than afterwards. |
 | [persistence](decisions/handoffs/persistence.md) | The holder keeps a sealed token, and the host stores only revocations and evictions. A reference stays confirmed while it is restored, and one handshake for each host restores all that a partition holds. Log entries and tokens are ordered by counters, not by time. A persistent handoff takes 3.4% more instructions than another, and writes nothing. |
 | [planned-restart-runtime](decisions/handoffs/planned-restart-runtime.md) | Sockets and record pass in one message after the stop, and no write to the disk is in the pause. What remains is work for each holder: with 1,000 of them, 67 to 86 ms on one thread and 26 ms on four, against an aim of 20 ms. |
-| [planned-restarts](decisions/handoffs/planned-restarts.md) | Holders withhold their calls, the host stops all partitions in one step, and its successor inherits the certificate keys, tickets and clock. A holder waits for no timer and does no public-key work. The simulator found no wrong answer, but five ways to fail a gift without a fault. |
+| [planned-restarts](decisions/handoffs/planned-restarts.md) | Holders withhold their calls, the host stops all partitions in one step, and its successor inherits the certificate keys, tickets and clock. A holder with a call waits for no timer and does no public-key work. The simulator found no wrong answer, but five ways to fail a gift without a fault. |
 | [replayed-first-messages](decisions/handoffs/replayed-first-messages.md) | A session replaces another, or a ticket, only once its initiator has answered. |
 | [silent-giver-rule](decisions/handoffs/silent-giver-rule.md) | While a gift waits for a handler of a silent giver, every wait for that giver's session ends. That closes K13, and replaces the tracking of callbacks. |
 | [skip-decisions](decisions/handoffs/skip-decisions.md) | A refusal stops its queue until the holder decides. This replaced the hold and the provisional mark. |

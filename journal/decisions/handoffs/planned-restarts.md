@@ -1,7 +1,7 @@
 # The protocol of a planned restart
 
 **Conclusion.** Holders withhold their calls, the host stops all partitions in one step, and its successor inherits the certificate keys, tickets and clock.
-A holder waits for no timer and does no public-key work. The simulator found no wrong answer, but five ways to fail a gift without a fault.
+A holder with a call waits for no timer and does no public-key work. The simulator found no wrong answer, but five ways to fail a gift without a fault.
 
 ## Choices
 
