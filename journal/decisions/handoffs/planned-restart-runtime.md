@@ -33,6 +33,17 @@ holders, which needs a promise from them to ask before they transmit.
 
 Releasing the lock before the `Close` packets leave was not built: the holder that is told last would gain only a few milliseconds.
 
+## Full size
+
+`deploy.toml` on an idle machine of 32 cores, before idle holders were delayed. No call had an unknown outcome. Times are in ms.
+
+| Mode | Passes | Affected job p99 | Affected call p99 | Pause over 400 shards |
+|---|---|---|---|---|
+| `take_over` | 3 of 3 | 8.8, 7.4, 7.2 | 3.3, 2.9, 2.9 | p50 6.5, p90 10, p99 22 to 32, maximum 49 to 81 |
+| `restart` | 2 of 2 | 1,008, 1,024 | 1,024, 1,024 | One stop took 372 and one 611; the cause was not examined |
+
+The busiest shards had 570 to 633 holders, and took 20 to 28 ms to suspend, 24 to 27 to stop and 2 to start: about 85 µs for each holder.
+
 ## With a second of downtime
 
 `deploy.toml` at half size with `mode = "restart"` failed no call from the first run, but missed its limit of 1,100 ms.
