@@ -132,7 +132,7 @@ async def test_revocation_and_eviction_survive_a_restart(process, store):
         assert (process.directory / "counter").read_text() == "2"
 
 
-async def test_only_the_references_of_unloadable_objects_break(process, store):
+async def test_reference_to_a_deleted_object_breaks_and_a_failed_load_is_repeated(process, store):
     deleted, damaged, intact = [await store.create(key=key) for key in ["deleted", "damaged", "intact"]]
     assert [await counter.add(amount=1) for counter in [deleted, damaged, intact]] == [1, 1, 1]
     process.kill()
@@ -142,8 +142,12 @@ async def test_only_the_references_of_unloadable_objects_break(process, store):
     with pytest.raises(tercet.CallError):
         await store.create(key="other")
     assert "no longer exists" in str(await deleted.closed())
-    assert "ValueError: damaged is damaged" in str(await damaged.closed())
     assert await intact.add(amount=1) == 2
+    with pytest.raises(tercet.NotExecutedError):
+        await damaged.add(amount=1).timeout(0.2)
+    assert damaged.reference_state == "restoring"
+    (process.directory / "damaged").write_text("1")
+    assert await damaged.add(amount=1) == 2
 
 
 async def test_empty_directory_restores_nothing(process, store):
