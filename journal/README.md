@@ -109,7 +109,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [declared-files](decisions/streams/declared-files.md) | `with_length` and `FileOptions` replace what the library inferred from a file's age. A declared length is enforced at both ends, and travels in a frame of its own just before the message. |
 | [disk-and-descriptors](decisions/streams/disk-and-descriptors.md) | One `fdatasync` at a time runs beside the writes, with a window that follows the disk's measured rate. One semaphore type, of which a peer gets at most twice the free permits, shares both the descriptors and the blocking threads. |
 | [foreign-delay](decisions/streams/foreign-delay.md) | A drain measures the delay that others cause, and transfers keep their own queue above it. |
-| [kernel-pacing](decisions/streams/kernel-pacing.md) | On a full link, a long stream gets grants of up to 256 KiB, and `SO_MAX_PACING_RATE` spreads each over up to 8 ms. That more than halves a shard's CPU time at 1 Gbit/s. The rate controller is the same, and small grants remain for everything else. |
+| [kernel-pacing](decisions/streams/kernel-pacing.md) | On a full link, a long stream gets grants of up to 256 KiB, and `SO_MAX_PACING_RATE` spreads each over up to 8 ms. A shard with four threads at 1 Gbit/s then takes 2.4 to 3.7 CPU s/GB instead of 5.8 to 6.3; the target is 2.2. The rate controller is the same, and small grants remain for everything else, so the scheduler has grown again. |
 | [link-rate](decisions/streams/link-rate.md) | Distant sessions take their distance from a nearby peer for a queue. A node with `link_mbit_per_s` corrects that guess, which lets `workloads/distant.toml` pass; without the setting the correction made other stampedes worse, so the defect remains there (K62). |
 | [memory-pools](decisions/streams/memory-pools.md) | Outgoing bytes, arguments and results have pools with a minimum and one queue each, and a receiver can discard a partial payload and request it again. That closes K8, K9, K10, K19 and K20 between nodes of this release, at no cost to a small call. It replaces the special cases, but the code is about 450 lines longer. |
 | [next-scheduler](decisions/streams/next-scheduler.md) | The known causes were fixed inside the existing scheduler, which therefore grew. Longer grants and a replacement of the fallback regime (steps 2 and 3) were then tried, and lost. |

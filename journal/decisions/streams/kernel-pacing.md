@@ -1,7 +1,7 @@
 # Long transfers that the kernel paces
 
-**Conclusion.** On a full link, a long stream gets grants of up to 256 KiB, and `SO_MAX_PACING_RATE` spreads each over up to 8 ms. That more than halves a shard's CPU time at 1 Gbit/s.
-The rate controller is the same, and small grants remain for everything else.
+**Conclusion.** On a full link, a long stream gets grants of up to 256 KiB, and `SO_MAX_PACING_RATE` spreads each over up to 8 ms. A shard with four threads at 1 Gbit/s
+then takes 2.4 to 3.7 CPU s/GB instead of 5.8 to 6.3; the target is 2.2. The rate controller is the same, and small grants remain for everything else, so the scheduler has grown again.
 
 The machine was shared (load average 20 to 300 on 32 cores), and the runs had eight reserved cores. Figures are single runs of 2.5 to 4 s unless they have a range, on `tbf` links
 between network namespaces, with BBR, an MTU of 1,500 and a queue of 5 ms.
@@ -30,6 +30,22 @@ A grant left as one burst, so it lasted 200 µs: 25 KB at 1 Gbit/s, in datagrams
 | No paced grants behind a queue of under 2.5 ms, or after two stalled connections | `distant.toml` 10.4 s and 0.46% dropped; uploads behind 1 ms 12% to 0.7% retransmitted |
 | A dial only from 2 MiB on, instead of 1 MiB | The simulated stampedes of uploads at 500 Mbit/s pass again |
 | No paced grants while the estimate changes by half in 100 ms | The probe behind a queue of 1 ms: 150 to 750 ms at worst, to 68 and 98 |
+| No paced grants until the queue has held 2.5 ms | Replaces a pause of 2 s after each loss at a low delay, which had kept 1,000 transfers unpaced for most of a run |
+
+Alternating runs of 6 s with 1,000 workers, three with paced grants and two without. The earlier build also lacks the [write-through](write-through.md) of streams. Calls had a p99 of
+5 to 10 ms with both, so the cores were not quiet.
+
+| | Before | Now |
+|---|---|---|
+| Downloads: shard CPU s/GB; link use | 5.8, 6.3; 91 to 92% | 3.6, 3.7, 2.4; 92% |
+| Their slowest probe of 1 MB, ms | 138, 69 | 87, 570, 94 |
+| Uploads: shard CPU s/GB; link use | 6.1, 7.6; 85 to 87% | 5.7, 3.3, 4.3; 91 to 92% |
+| Their slowest probe, ms | 162, 279 | 151, 157, 68 |
+| 400 downloads behind a queue of 1 ms: link use | 87, 92% | 71, 89, 90% |
+| 30 workers with 1 Gbit/s at 25, three runs of 4 s each: link use | 91, 78, 90% | 90, 91, 86% |
+
+The last row has no paced grants. In the row before it, busy workers probably made the queue look deep. The pause after stalls was then raised from 2 to 10 s, which was not measured.
+With one thread, a shard took 1.3 instead of 2.8 s/GB in one run, so most of what remains is the cost of waking four threads.
 
 ## What failed
 
@@ -39,6 +55,15 @@ A grant left as one burst, so it lasted 200 µs: 25 KB at 1 Gbit/s, in datagrams
 - **Paced payloads.** A batch class's grant ran while the interactive class waited for credit, which got 36 to 64% of the link instead of over 68%.
 - **Paced grants above 10 Gbit/s** gained no CPU time, since a small grant is as large there.
 - **A lower limit than 40 Mbit/s.** At 20 Mbit/s, the link's use fell from 91 to 77%.
+- **A stall that was counted from a flow's last delivery.** Flows that had waited in the queue, or had been exempt, looked stalled twice a second.
+
+## What stands in the way
+
+- **Up to four transfers are still left to TCP** (K125). Pacing them needs the link's rate, which the node measures only while it schedules. Starting the schedule at the first
+  retransmission was not built.
+- **At 100 Mbit/s, a grant of 32 KiB saves only a fifth,** within the noise (15 to 22 s/GB against 18 to 21, with the probe), and the median call takes 4.5 to 5.2 ms instead of 2.
+  `toolchain.toml`, `gigabytes.toml` and `mesh` were not run.
+- **The kernel's bursts have 64 KB on a short round trip,** whatever the rate, so four partitions overflow a queue of 1 ms at 1 Gbit/s.
 
 ## Distant peers
 

@@ -69,7 +69,7 @@ pub(super) struct Flow {
     /// The delivered bytes, which decay in two round trips.
     recently_delivered_bytes: usize,
     delivered_at: Time,
-    /// When it last got a grant with no bytes in flight.
+    /// When it last had no bytes in flight, or an exemption.
     resumed_at: Time,
     pub timer: Timer,
     /// While it is present, the flow is no part of the node's measurements and limits.
@@ -112,6 +112,9 @@ pub(super) struct Priority {
 
 impl Flow {
     pub fn record_activity(&mut self, now: Time) {
+        if self.in_flight_bytes == 0 || self.exemption.is_some() {
+            self.resumed_at = now;
+        }
         let elapsed = now - self.active_at;
         if self.request.is_some() {
             self.active_at = now;
@@ -194,7 +197,6 @@ impl Flow {
             expiry: Time::ZERO,
             paced,
         };
-        self.resumed_at = if self.in_flight_bytes == 0 { now } else { self.resumed_at };
         self.last_grant.expiry = self.compute_expiry(now, lifetime);
         // A session with a series of short transfers must not stay the oldest.
         if self.request.take().is_some_and(|request| request.ends_within(byte_count)) {

@@ -100,7 +100,10 @@ pub(super) struct Reservation {
 impl Pacer {
     pub fn new(direction: Direction, link_mbit_per_s: u32) -> Self {
         let controller = RateController::new(link_mbit_per_s);
-        Self { is_outgoing: matches!(direction, Direction::Outgoing), controller, ..Self::default() }
+        let mut pacer = Self { is_outgoing: matches!(direction, Direction::Outgoing), controller, ..Self::default() };
+        // A node that knows its rate never fills the queue, and so cannot measure its depth.
+        pacer.pacing_gate.is_queue_deep = link_mbit_per_s > 0;
+        pacer
     }
 
     pub fn status(&self) -> PacerStatus {

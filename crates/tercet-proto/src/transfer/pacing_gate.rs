@@ -14,8 +14,11 @@ const SEARCH_RATIO: f64 = 1.5;
 const SETTLING_PERIOD: Duration = Duration::from_millis(100);
 /// A shorter queue does not hold the kernel's bursts, and the overlap of two paced grants.
 const MIN_QUEUE_DEPTH: Duration = Duration::from_micros(2500);
-/// A short queue, or two stalled connections within `STALL_PERIOD`, stop paced grants for this long.
-const PAUSE: Duration = Duration::from_secs(2);
+/// A delay of that length outweighs the losses of this period, since bursts of datagrams also overflow a deeper queue.
+const DEPTH_LIFETIME: Duration = Duration::from_secs(4);
+/// Two stalled connections within `STALL_PERIOD` stop paced grants for at least this long. Busy peers can make a
+/// short queue look deep, and each further attempt then stalls transfers.
+const PAUSE: Duration = Duration::from_secs(10);
 const STALL_PERIOD: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -23,9 +26,9 @@ pub(super) struct PacingGate {
     settled_estimate: f64,
     stalled_at: Option<Time>,
     closed_until: Time,
-    /// Until when a loss shows that the queue is short, and a delay that it is not.
-    short_until: Time,
-    deep_until: Time,
+    /// Whether the link's queue is known to reach `MIN_QUEUE_DEPTH`, and when it last did.
+    pub is_queue_deep: bool,
+    deep_at: Option<Time>,
     pub is_open: bool,
 }
 
@@ -36,13 +39,13 @@ impl PacingGate {
         if !(self.settled_estimate / SEARCH_RATIO..self.settled_estimate * SEARCH_RATIO).contains(&estimate) {
             (self.settled_estimate, self.closed_until) = (estimate, self.closed_until.max(now + SETTLING_PERIOD));
         }
-        // Bursts of datagrams also overflow a deeper queue, between two samples.
         if controller.standing_delay_seconds > MIN_QUEUE_DEPTH.as_secs_f64() {
-            (self.short_until, self.deep_until) = (now, now + 2 * PAUSE);
-        } else if controller.queue_depth < MIN_QUEUE_DEPTH && now >= self.deep_until {
-            self.short_until = now + PAUSE;
+            (self.is_queue_deep, self.deep_at) = (true, Some(now));
+        } else if controller.queue_depth < MIN_QUEUE_DEPTH {
+            self.is_queue_deep &= self.deep_at.is_some_and(|time| now - time < DEPTH_LIFETIME);
         }
-        self.is_open = now >= self.closed_until.max(self.short_until)
+        self.is_open = self.is_queue_deep
+            && now >= self.closed_until
             && estimate >= MIN_PACED_RATE
             && !controller.fallback.is_active();
     }
@@ -51,7 +54,7 @@ impl PacingGate {
     /// sender's own interface drops its bursts without any retransmission.
     pub fn record_stall(&mut self, now: Time) {
         if self.stalled_at.replace(now).is_some_and(|time| now - time < STALL_PERIOD) {
-            (self.closed_until, self.is_open) = (now + PAUSE, false);
+            (self.closed_until, self.is_queue_deep, self.is_open) = (now + PAUSE, false, false);
         }
     }
 }

@@ -7,6 +7,8 @@ use slotmap::KeyData;
 use super::Direction::Outgoing;
 use super::base_delay::RecentDelays;
 use super::contention::{MAX_UNSCHEDULED_SESSIONS, MAX_UNSCHEDULED_TRANSFERS};
+use super::paced_grants::PacedGrants;
+use super::pacing_gate::PacingGate;
 use super::rate::{Observations, RateController};
 use super::*;
 use crate::config::MIB;
@@ -687,4 +689,45 @@ fn keep_a_guess_that_the_measured_queue_confirms() {
 fn measure_no_queue_for_distant_sessions_that_start_beside_a_nearby_one() {
     let delays = measure_distant_delays(14 * MILLISECOND, Duration::ZERO);
     assert!(delays.iter().all(|&delay| delay <= 2 * MILLISECOND), "an empty queue has the delays {delays:?}");
+}
+
+#[test]
+fn allow_paced_grants_only_behind_a_deep_queue_and_without_stalls() {
+    for (depth_ms, expected) in [(1, false), (20, true)] {
+        let (mut link, mut gate) = (Bottleneck::new(100e6, depth_ms * MILLISECOND), PacingGate::default());
+        link.run_second(Duration::ZERO);
+        // The link loses a third of its capacity, so its queue fills.
+        link.capacity = 66e6;
+        for _ in 0..20 {
+            let delay = link.max_delay.min(5 * MILLISECOND);
+            link.now = link.now + MILLISECOND;
+            link.controller.observations.merge(create_observations(delay, 100e3, 66e3));
+            link.controller.update_rate(link.now);
+            gate.update(link.now, &link.controller);
+        }
+        link.run_second(Duration::ZERO);
+        for now in [link.now, link.now + 200 * MILLISECOND] {
+            gate.update(now, &link.controller);
+        }
+        gate.record_stall(link.now);
+        assert_eq!(gate.is_open, expected, "depth_ms={depth_ms}");
+        gate.record_stall(link.now + MILLISECOND);
+        gate.update(link.now + 20_000 * MILLISECOND, &link.controller);
+        assert!(!gate.is_open, "depth_ms={depth_ms}");
+    }
+}
+
+#[test]
+fn share_the_rate_among_paced_grants_and_small_ones() {
+    const RATE: f64 = 100e6;
+    let (mut grants, mut ends, mut paced_bytes) = (PacedGrants::default(), [Time::ZERO; 3], 0);
+    for now in (0..10_000).map(|step| Time::ZERO + step * MILLISECOND / 10) {
+        // Small grants take 40% of the rate.
+        paced_bytes += grants.advance(now, 4000, 0).0;
+        for (index, end) in ends.iter_mut().enumerate().filter(|(_, end)| **end <= now) {
+            let start = now.saturating_sub(MILLISECOND);
+            *end = grants.start_grant((index, 1.0), start, RATE, Duration::ZERO, MIB).end;
+        }
+    }
+    assert!((0.57..0.65).contains(&(paced_bytes as f64 / RATE)), "paced_bytes={paced_bytes}");
 }
