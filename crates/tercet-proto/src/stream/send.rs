@@ -4,6 +4,7 @@
 //! not wait for the session's streams.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -67,7 +68,7 @@ struct Sender {
     /// The rest of the chunk that the source last passed to `write`.
     held_bytes: usize,
     /// From the latest credit, in bytes per second.
-    pacing_rate: Option<u64>,
+    pacing_rate: Option<NonZeroU32>,
     source: Source,
 }
 
@@ -245,7 +246,7 @@ impl Senders {
     /// Returns whether `limit` adds credit to a payload. Only the limit of a stream can fall.
     pub fn handle_credit(&mut self, channel: ChannelId, limit: u64, pacing_rate: Option<u64>) -> bool {
         let is_added = self.channels.update(channel, |sender, _| {
-            sender.pacing_rate = pacing_rate;
+            sender.pacing_rate = pacing_rate.and_then(|rate| NonZeroU32::new(rate.try_into().ok()?));
             let Source::Payload(bytes) = &sender.source else {
                 sender.limit = Some(limit);
                 if sender.source == Source::Idle {
@@ -485,7 +486,8 @@ impl Sender {
     fn write(&mut self, context: &mut StreamContext, channel: ChannelId, bytes: Bytes) {
         self.offset += bytes.len() as u64;
         context.table.record_class_bytes(self.class, Outgoing, bytes.len());
-        context.write_channel(channel, bytes, self.offset.max(self.expected_length.unwrap_or(0)), self.pacing_rate);
+        let peer_rate = self.pacing_rate.map(|rate| rate.get().into());
+        context.write_channel(channel, bytes, self.offset.max(self.expected_length.unwrap_or(0)), peer_rate);
     }
 }
 
