@@ -536,6 +536,15 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [shared-decimal-context](bugs/python-values/shared-decimal-context.md) | Python handlers shared one `decimal` context |
 | [valid-keys-refused](bugs/python-values/valid-keys-refused.md) | Python refused keys with two references to one object |
 
+### restarts
+
+| Entry | Symptom |
+|---|---|
+| [own-certificates](bugs/restarts/own-certificates.md) | A host's own certificates did not survive its planned restart |
+| [pause-test-under-load](bugs/restarts/pause-test-under-load.md) | The test that pauses a takeover failed under load |
+| [second-successor](bugs/restarts/second-successor.md) | A second successor took the lock from the one that had the sockets |
+| [silent-successor](bugs/restarts/silent-successor.md) | Silent connections to the handover socket delayed a restart |
+
 ### silent-giver
 
 | Entry | Symptom |

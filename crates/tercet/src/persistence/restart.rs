@@ -159,7 +159,11 @@ impl Node {
         supervisor.update_partitions(|state| state.endpoint.suspend_holders(has_record));
         let suspension = timeout(SUSPENSION_TIMEOUT, supervisor.wait_for_partitions(Endpoint::is_suspended));
         supervisor.shutdown_interrupted.run_until_cancelled(suspension).await;
-        let successor = persistence.successors.take_successor().await;
+        // Holders do not wait for a process that is still at its checks.
+        let successor = match has_successor || persistence.successors.has_ready_successor() {
+            true => persistence.successors.take_successor().await,
+            false => None,
+        };
         if needs_successor && successor.is_none() {
             return false;
         }

@@ -27,6 +27,9 @@ pub trait Counter {
     async fn get(&self) -> u64;
     /// Adds 100, and never returns.
     async fn hang(&self);
+    async fn sleep(&self, duration: Duration) {
+        tokio::time::sleep(duration).await;
+    }
     async fn open_sibling(&self, context: Context, key: u64) -> CounterRef;
     async fn get_process_id(&self) -> u32 {
         std::process::id()
@@ -43,6 +46,8 @@ pub trait Store {
     async fn open_ordinary(&self, context: Context, key: u64) -> CounterRef;
     /// The revoker is the host's own.
     async fn open_revocable(&self, context: Context, key: u64) -> CounterRef;
+    /// The giver is the host itself.
+    async fn issue_gift(&self, context: Context, key: u64, recipient: NodeId) -> Certificate;
     async fn evict(&self, context: Context, peer: NodeId) -> Result<usize, String>;
     async fn count_loads(&self) -> u32;
 }
@@ -99,6 +104,10 @@ impl Store for FileStore {
 
     async fn open_revocable(&self, context: Context, key: u64) -> CounterRef {
         self.open(context, key).await.revocable().0
+    }
+
+    async fn issue_gift(&self, context: Context, key: u64, recipient: NodeId) -> Certificate {
+        self.open(context, key).await.issue_certificate(recipient).await.unwrap()
     }
 
     async fn evict(&self, context: Context, peer: NodeId) -> Result<usize, String> {

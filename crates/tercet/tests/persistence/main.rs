@@ -16,6 +16,7 @@ mod host;
 mod instances;
 mod restart;
 mod restart_faults;
+mod restart_races;
 mod restoration;
 mod revocation;
 mod systemd;

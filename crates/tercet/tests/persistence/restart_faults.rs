@@ -50,7 +50,8 @@ fn forward_messages(mut source: &UnixStream, mut target: &UnixStream, step: (&st
         _ = sendmsg(target, &[IoSlice::new(&prefix)], &mut control, SendFlags::NOSIGNAL);
         _ = target.write_all(&message);
     }
-    _ = target.shutdown(Shutdown::Both);
+    // A successor that has polled for the lock can disconnect before its predecessor sends `Released`.
+    _ = target.shutdown(Shutdown::Write);
 }
 
 /// Starts a successor, and sends `signal` to it or to its predecessor at `step`.
@@ -94,6 +95,7 @@ async fn run_case(step: usize, hits_successor: bool, signal: Signal) {
     let [used, unused] = [(); 2].map(|()| counter.issue_certificate(recipient.id()));
     let (used, unused) = (used.await.unwrap(), unused.await.unwrap());
     recipient.redeem::<CounterRef>(used.clone()).get().await.unwrap();
+    let mut predecessor = None;
     let restart = async {
         let mut successor = interrupt_takeover(&host, step, hits_successor, signal).await;
         if hits_successor && signal == Signal::KILL {
@@ -103,7 +105,7 @@ async fn run_case(step: usize, hits_successor: bool, signal: Signal) {
             }
             successor = host.create_command("").spawn().unwrap();
         }
-        host.adopt_process(successor).await;
+        predecessor = host.adopt_process(successor).await;
     };
     let unknown_count = count_unknown_calls(&counter, restart).await;
     // A process that is killed while it serves loses its calls, and one that has the only record loses that.
@@ -112,7 +114,9 @@ async fn run_case(step: usize, hits_successor: bool, signal: Signal) {
         (true, true) => (STEPS[step].0 == "Released" || STEPS[step].0 == "Started", step >= FIRST_COMMITTED_STEP),
         (true, false) => (step <= FIRST_COMMITTED_STEP, step <= FIRST_COMMITTED_STEP),
     };
-    assert!(unknown_count == 0 || loses_calls, "{unknown_count} unknown calls after {context}");
+    if unknown_count > 0 && !loses_calls {
+        panic!("{unknown_count} unknown calls after {context}: {}", read_line(&mut predecessor.unwrap()).await);
+    }
     let result = recipient.redeem::<CounterRef>(unused).ready().await;
     assert_eq!(result.is_err(), loses_record, "{result:?} after {context}");
     assert!(recipient.redeem::<CounterRef>(used).ready().await.is_err(), "{context}");
@@ -120,6 +124,22 @@ async fn run_case(step: usize, hits_successor: bool, signal: Signal) {
 
 async fn run_every_step(hits_successor: bool, signal: Signal) {
     join_all((0..STEPS.len()).map(|step| run_case(step, hits_successor, signal))).await;
+}
+
+#[tokio::test]
+async fn second_successor_leaves_the_lock_to_a_paused_one_that_has_the_record() {
+    let mut host = Host::start_restartable("", Duration::ZERO).await;
+    let ((_giver, counter), recipient) = (host.open_counter(1).await, start_node().await);
+    let certificate = counter.issue_certificate(recipient.id()).await.unwrap();
+    let start_second = async {
+        wait_for_state(&counter, ReferenceState::Restoring).await;
+        host.create_command("").spawn().unwrap()
+    };
+    let (_first, second) =
+        tokio::join!(interrupt_takeover(&host, FIRST_COMMITTED_STEP + 1, true, Signal::STOP), start_second);
+    host.adopt_process(second).await;
+    let gift: CounterRef = recipient.redeem(certificate);
+    assert_eq!(gift.get_process_id().await.ok(), host.process.as_ref().unwrap().id());
 }
 
 #[tokio::test]

@@ -135,7 +135,8 @@ impl NodeState {
         let mut giver_rights = Rights::new(export.grant.clone().lifetime(lifetime), now, true);
         giver_rights.restore_classes(&self.classes, &export.classes);
         rights.class = claims.reference.find_class(&self.classes)?;
-        giver_rights.check_selection(&self.classes, rights.class)?;
+        // This node selects any class for its own references.
+        giver_rights.check_selection(&self.classes, rights.class.filter(|_| issuer.giver != self.id))?;
         rights.restrict(&giver_rights);
         rights.restrict(&Rights::new(claims.grant.clone(), claims.issued_at.min(now), true));
         if now < rights.expiry { Ok((token.object_key, rights)) } else { Err(ReferenceError::GiftExpired) }

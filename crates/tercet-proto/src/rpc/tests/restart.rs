@@ -573,6 +573,33 @@ fn keep_traffic_classes_in_tokens_and_inherited_certificates() {
     }
 }
 
+#[test]
+fn inherit_the_hosts_own_certificates_with_their_class_unless_they_are_revocable() {
+    let config = Config::from_toml("traffic_classes = { b = 2 }").unwrap();
+    let (mut cluster, _) = Cluster::new(&config);
+    let (object, mut classes) = (cluster.create_object(), GiftClasses::default());
+    classes.select_class("b");
+    let (revokers, recipient) =
+        (vec![cluster.endpoints[HOST].create_revoker()], cluster.endpoints[CALLEE].0.tables.node.id);
+    let gifts = [Gift { classes: Some(classes.into()), ..object.into() }, Gift { revokers, ..object.into() }];
+    let [irrevocable, revocable] =
+        gifts.map(|gift| match cluster.endpoints[HOST].issue_certificate(&gift, recipient) {
+            Poll::Ready(result) => result.unwrap(),
+            Poll::Pending => panic!("the gift is withheld"),
+        });
+    cluster.suspend_holders(true);
+    let record = HandoverRecord::from_bytes(&cluster.stop_host()).unwrap();
+    cluster.replace_host(&config, Some(&record));
+    cluster.endpoints[HOST].inherit(record).unwrap();
+    let gift = cluster.redeem_certificate(&irrevocable).unwrap();
+    cluster.endpoints[CALLEE].reference(gift).start_call(create_call(vec![0])).unwrap();
+    cluster.run_for(SECOND / 10);
+    let class = cluster.answer_requests(HOST)[0].class;
+    assert_eq!(cluster.endpoints[HOST].get_classes().get_name(class), "b");
+    assert_eq!(cluster.redeem_certificate(&irrevocable), Err(ReferenceError::AlreadyRedeemed));
+    assert_eq!(cluster.redeem_certificate(&revocable), Err(ReferenceError::HostRestarted));
+}
+
 /// The successor of a later release must read this record. It is also the seed of the fuzz target.
 #[test]
 fn read_the_stored_record_of_release_0_4_0() {

@@ -59,7 +59,7 @@ impl Cluster {
         (cluster, reference)
     }
 
-    fn create_object(&mut self) -> ReferenceId {
+    pub fn create_object(&mut self) -> ReferenceId {
         self.endpoints[HOST].create_persistent_object(Default::default(), 1.into()).unwrap().1
     }
 

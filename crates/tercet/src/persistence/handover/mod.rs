@@ -2,6 +2,7 @@
 
 mod channel;
 mod predecessor;
+mod reservation;
 mod successor;
 
 use std::os::fd::OwnedFd;

@@ -18,6 +18,8 @@ use crate::shared::Shared;
 /// A successor that takes longer for its checks or for a probe is disconnected, and can ask again.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest wait of a restart for one claim, however many connections precede it in the listener's queue.
+const CLAIM_TIMEOUT: Duration = Duration::from_millis(1100);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// A request that is answered only if a successor shows that it runs.
@@ -62,6 +64,10 @@ impl Successors {
         _ = self.status.subscribe().wait_for(|&status| status != SuccessorStatus::Accepted).await;
     }
 
+    pub fn has_ready_successor(&self) -> bool {
+        *self.status.borrow() != SuccessorStatus::Absent
+    }
+
     /// Returns whether a successor has just shown that it runs.
     pub async fn probe_successor(&self) -> bool {
         self.send_claim(Claim::Probe).await.is_some()
@@ -75,7 +81,7 @@ impl Successors {
     async fn send_claim<T>(&self, create_claim: fn(oneshot::Sender<T>) -> Claim) -> Option<T> {
         let (sender, answer) = oneshot::channel();
         self.claims.lock().as_ref()?.send(create_claim(sender)).ok()?;
-        answer.await.ok()
+        timeout(CLAIM_TIMEOUT, answer).await.ok()?.ok()
     }
 
     pub fn serve_successors(

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Handover;
 use super::channel::{Channel, Message, create_order_error, decode_message};
+use super::reservation::Reservation;
 use crate::driver::Executor;
 use crate::platform::{StateDirectory, read_state_file};
 use crate::{Config, NodeId, NodeKey};
@@ -51,13 +52,15 @@ impl Successor<'_> {
         let lock_timeout = 2 * self.config.shutdown_timeout;
         let mut deadline = self.runtime.now() + lock_timeout;
         let (mut handover, mut cause, mut may_ask) = (None, String::new(), !self.runtime.is_simulated);
+        let mut _reservation = None;
         loop {
-            let error = match self.runtime.platform.open_state_directory(self.path) {
+            let must_yield = handover.is_none() && !self.runtime.is_simulated && self.runtime.now() < deadline;
+            let error = match self.open_directory(must_yield) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => error,
                 Err(error) => return Err(error),
                 Ok(directory) => return Ok((directory, handover.or_else(|| self.take_stored_handover()))),
             };
-            if self.runtime.now() >= deadline && !(may_ask && cause.is_empty()) {
+            if !must_yield && self.runtime.now() >= deadline && !(may_ask && cause.is_empty()) {
                 let message = format!("{error}, still after {lock_timeout:?}, which is twice shutdown_timeout{cause}");
                 return Err(io::Error::new(error.kind(), message));
             }
@@ -78,7 +81,8 @@ impl Successor<'_> {
                     deadline = self.runtime.now() + lock_timeout;
                 }
                 match result {
-                    Ok(received) => {
+                    Ok((received, reservation)) => {
+                        _reservation = reservation;
                         (handover, cause) =
                             (Some(received), "; its owner has stopped, but a handler still runs".into());
                         continue;
@@ -91,6 +95,15 @@ impl Successor<'_> {
                 }
             }
             sleep(LOCK_POLL_INTERVAL).await;
+        }
+    }
+
+    /// With `must_yield`, a directory that another successor has reserved counts as locked.
+    fn open_directory(&self, must_yield: bool) -> io::Result<Box<dyn StateDirectory>> {
+        let directory = self.runtime.platform.open_state_directory(self.path)?;
+        match must_yield && Reservation::is_held(self.path) {
+            true => Err(io::Error::new(io::ErrorKind::WouldBlock, "another process is taking it over")),
+            false => Ok(directory),
         }
     }
 
@@ -108,7 +121,11 @@ impl Successor<'_> {
     }
 
     /// `deadline` applies until the owner has accepted the request.
-    async fn request_node(&self, deadline: Instant, is_accepted: &mut bool) -> Result<Handover, RequestFailure> {
+    async fn request_node(
+        &self,
+        deadline: Instant,
+        is_accepted: &mut bool,
+    ) -> Result<(Handover, Option<Reservation>), RequestFailure> {
         let create_timeout_error = |text| io::Error::new(io::ErrorKind::TimedOut, text);
         let mut channel = Channel::connect(self.path)
             .await
@@ -121,6 +138,7 @@ impl Successor<'_> {
         self.check_identity(node_id, local_address).map_err(RequestFailure::Mismatch)?;
         self.check_resources(descriptor_count).map_err(RequestFailure::Fatal)?;
         channel.send(&Message::Ready, &[]).await?;
+        let mut reservation = None;
         loop {
             let message = match *is_accepted {
                 true => channel.receive().await?,
@@ -131,10 +149,13 @@ impl Successor<'_> {
             *is_accepted = true;
             match message {
                 Message::Accepted => {}
-                Message::Probe => channel.send(&Message::Ready, &[]).await?,
+                Message::Probe => {
+                    reservation = reservation.or_else(|| Reservation::acquire(self.path));
+                    channel.send(&Message::Ready, &[]).await?;
+                }
                 Message::Handover(inheritance) => {
                     let descriptors = std::mem::take(&mut channel.descriptors);
-                    return Ok(Handover::new(inheritance, descriptors, Some(channel)));
+                    return Ok((Handover::new(inheritance, descriptors, Some(channel)), reservation));
                 }
                 _ => return Err(create_order_error().into()),
             }
@@ -171,9 +192,9 @@ impl Successor<'_> {
         let bytes = read_state().or_else(|_| read_state())?;
         let mut file = tempfile::tempfile_in(self.path)?;
         file.write_all(&bytes)?;
-        // Each socket has a duplicate, and the directory has three open files.
+        // Each socket has a duplicate, and the directory has three open files and a reservation.
         let duplicates =
-            (0..descriptor_count.saturating_mul(2).saturating_add(3)).map(|_| file.as_fd().try_clone_to_owned());
+            (0..descriptor_count.saturating_mul(2).saturating_add(4)).map(|_| file.as_fd().try_clone_to_owned());
         duplicates.collect::<io::Result<Vec<_>>>().map(drop)
     }
 }

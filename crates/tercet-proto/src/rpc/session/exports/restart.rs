@@ -12,7 +12,7 @@ use crate::rpc::node::InheritedGift;
 use crate::rpc::partition::{Suspension, Tables};
 use crate::rpc::persistence::{BrokenExport, ExportEntry, IssuerEntry};
 use crate::rpc::session::export::{Export, Source};
-use crate::rpc::session::{Peer, RestoreRequest};
+use crate::rpc::session::{Peer, RestoreRequest, imports};
 use crate::{Event, Features, Phase, ReferenceError, Time};
 
 /// The peer's latest `Suspended` frame.
@@ -75,7 +75,11 @@ impl Exports {
     /// Returns what a successor needs to accept the peer's certificates, if it can have issued any.
     pub fn create_issuer_entry(&self, context: &Context) -> Option<IssuerEntry> {
         let Context { tables, peer, link, .. } = context;
-        if context.is_loopback() || peer.find_answer(tables).is_some_and(|answer| !answer.may_give) {
+        let may_give = match context.is_loopback() {
+            true => imports::has_issued(context),
+            false => peer.find_answer(tables).is_none_or(|answer| answer.may_give),
+        };
+        if !may_give {
             return None;
         }
         let (certificate_key, issuer) = tables.node.find_certificate_key(link.id())?;

@@ -73,7 +73,7 @@ pub(in crate::rpc) fn issue_certificate(
     Some(new)
 }
 
-pub(super) fn has_issued(context: &Context) -> bool {
+pub(in crate::rpc) fn has_issued(context: &Context) -> bool {
     context.imports.issuer.as_ref().is_some_and(|issuer| issuer.signer.is_some())
 }
 

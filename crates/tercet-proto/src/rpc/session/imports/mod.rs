@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 pub(in crate::rpc) use self::answers::{fail_import, handle_frame};
 pub(super) use self::descriptors::{receive_references, refuse_message};
 pub(in crate::rpc) use self::host_clock::await_host_clock;
-pub(in crate::rpc) use self::issuer::{bind_revokers, check_classes, issue_certificate};
+pub(in crate::rpc) use self::issuer::{bind_revokers, check_classes, has_issued, issue_certificate};
 pub(in crate::rpc) use self::presentation::{poll_handshake, present_capability};
 pub(super) use self::restart::HostRestart;
 pub(in crate::rpc) use self::restart::withhold_gift;
