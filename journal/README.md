@@ -609,6 +609,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [python-worker-timeout](bugs/tercet-build/python-worker-timeout.md) | The Python example worker reported a timeout with an unknown variant |
 | [rejoined-shard](bugs/tercet-build/rejoined-shard.md) | Confirmed outputs were `NOT_FOUND` when a removed shard was listed again |
 | [reopened-log](bugs/tercet-build/reopened-log.md) | Writing to `/dev/stderr` truncated the log of a command |
+| [replica-answers](bugs/tercet-build/replica-answers.md) | Replicas reported confirmed files as missing, and one shard could stop all writes |
 | [restore-in-place](bugs/tercet-build/restore-in-place.md) | A replaced result returned after all shards were restored over their directories |
 | [restored-inode](bugs/tercet-build/restored-inode.md) | A restore returned replaced results on a file system without creation times |
 | [restored-result](bugs/tercet-build/restored-result.md) | A replaced action result returned when every shard was restored |

@@ -14,6 +14,7 @@
 mod client;
 pub mod cluster;
 mod command;
+mod connection_pool;
 mod digest;
 mod disk;
 mod error;

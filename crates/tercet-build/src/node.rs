@@ -75,10 +75,13 @@ impl ProcessOptions {
 
 impl NodeOptions {
     /// Publishes the result of `host_object` until the process stops. A node with persistent objects has a `loader`.
+    ///
+    /// `finish_handover` runs after the last call, before a successor can use the directory.
     pub(crate) async fn serve_object<R: Remote>(
         &self,
         loader: Option<NodeBuilder>,
         host_object: impl AsyncFnOnce(&Node) -> Result<R>,
+        finish_handover: impl FnOnce(),
     ) -> Result<()> {
         let (directory, drain_timeout, is_persistent) = (&self.directory, self.process.drain_timeout, loader.is_some());
         let termination = self.process.watch_termination()?;
@@ -116,6 +119,7 @@ impl NodeOptions {
         };
         tracing::debug!(?report, "the node has stopped");
         if report.is_handed_over {
+            finish_handover();
             // The end of the runtime would wait for its blocking threads, and the successor with it.
             std::process::exit(0);
         }

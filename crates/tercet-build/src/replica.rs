@@ -47,13 +47,13 @@ pub enum BlobCopy {
 pub struct ShardOptions {
     /// The time for which another shard must be down before its files get a new copy.
     pub repair_delay: Duration,
-    /// Whether this process has generated the node's key, so that the shard cannot have lost a confirmed file.
-    pub has_new_key: bool,
+    /// Whether the directory certainly has each file that the shard has confirmed: its key is new, or it is handed over.
+    pub has_all_copies: bool,
 }
 
 impl Default for ShardOptions {
     fn default() -> Self {
-        Self { repair_delay: Duration::from_secs(30), has_new_key: false }
+        Self { repair_delay: Duration::from_secs(30), has_all_copies: false }
     }
 }
 
@@ -71,7 +71,7 @@ pub(crate) struct Replica {
 
 #[derive(Default)]
 struct State {
-    /// False while the directory can lack files that this shard has confirmed, as after a restore.
+    /// False while the directory can lack files that this shard has confirmed, since any start can follow a restore.
     has_all_copies: bool,
     /// The map of the latest catch-up, and each that this process has acknowledged since. It is empty before the first.
     recent_maps: Vec<Arc<ShardMap>>,
@@ -83,12 +83,12 @@ struct State {
 impl Replica {
     /// Loads the map of `store`, and starts the background tasks. They end when the guard is dropped.
     pub fn start(node: &Node, store: Store, options: ShardOptions) -> io::Result<(Arc<Self>, DropGuard)> {
-        let (map, has_all_copies) = membership::load_map(&store)?;
+        let map = membership::load_map(&store)?;
         let replica = Arc::new(Self {
             node: node.clone(),
             store,
-            shards: ShardSet::new(node, map),
-            state: State { has_all_copies: has_all_copies || options.has_new_key, ..State::default() }.into(),
+            shards: ShardSet::connect_on_demand(node, map),
+            state: State { has_all_copies: options.has_all_copies, ..State::default() }.into(),
             fenced_version: watch::Sender::default(),
             repairs: RepairQueue::default(),
             is_draining: watch::Sender::default(),
@@ -105,6 +105,7 @@ impl Replica {
                 never = self.follow_map() => match never {},
                 never = self.persist_map() => match never {},
                 never = self.monitor_successor(repair_delay) => match never {},
+                never = self.shards.close_idle_connections() => match never {},
                 never = self.serve_repairs() => match never {},
                 () = self.wait_for_drain_state(true) => {}
             }
@@ -118,6 +119,11 @@ impl Replica {
             sleep(DRAIN_CHECK_INTERVAL).await;
         }
         self.is_draining.send_replace(is_draining);
+    }
+
+    /// Returns whether the directory certainly has each file that this shard has confirmed.
+    pub fn has_all_copies(&self) -> bool {
+        self.state.lock().has_all_copies && !self.store.has_damaged_file()
     }
 
     /// Returns this shard's map if it has `version`.

@@ -1,6 +1,6 @@
 //! What each process of the cluster hosts.
 
-use std::{num::NonZeroU16, path::PathBuf, sync::Arc, time::Duration};
+use std::{fs, io, num::NonZeroU16, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -21,6 +21,9 @@ pub use crate::{
     node::{DEFAULT_DRAIN_TIMEOUT, NodeOptions, ProcessOptions, URI_FILE, watch_termination},
     uri_files::{load_uris, watch_members, watch_uris},
 };
+
+/// A shard that hands over a directory with all its files creates this empty file, and its successor removes it.
+const HANDOVER_FILE: &str = "node.handover";
 
 /// What a process does.
 #[derive(Subcommand)]
@@ -80,43 +83,20 @@ impl Role {
     /// Serves until SIGTERM or SIGINT, then finishes the work in progress.
     pub async fn serve(self) -> Result<()> {
         match self {
-            Self::Shard { options, repair_delay } => {
-                let has_new_key = !options.directory.join(KEY_FILE).try_exists()?;
-                let opened_shard = Arc::new(SetOnce::new());
-                options
-                    .serve_object(Some(add_loader(Node::builder(), opened_shard.clone())), async |node| {
-                        record_shard();
-                        let shard = Arc::new(DiskShard::open(
-                            node,
-                            &options.directory,
-                            ShardOptions { repair_delay, has_new_key },
-                        )?);
-                        shard.spawn_disk_monitor(node.clone());
-                        let object = ObjectName::Shard.host_object(node, ShardRef::new(node, shard.clone()));
-                        _ = opened_shard.set(shard);
-                        Ok(object)
-                    })
-                    .await
-            }
+            Self::Shard { options, repair_delay } => serve_shard(options, repair_delay).await,
             Self::Worker { options, slots } => {
                 let directory = options.directory.join("tercet-jobs");
                 let host_worker =
                     async |node: &Node| Ok(WorkerRef::new(node, CommandWorker::open(node, &directory, slots)?));
-                options.serve_object(None, host_worker).await
+                options.serve_object(None, host_worker, || {}).await
             }
             Self::Supervisor => supervise_command().await,
             Self::Scheduler { options, shards, workers } => {
-                options
-                    .serve_object(None, async |node| {
-                        Ok(SchedulerRef::new(
-                            node,
-                            LeastLoadScheduler::new(
-                                ShardSet::connect(node, watch_uris(shards)?).await,
-                                watch_members(node, workers)?,
-                            ),
-                        ))
-                    })
-                    .await
+                let host_scheduler = async |node: &Node| {
+                    let shards = ShardSet::connect(node, watch_uris(shards)?).await;
+                    Ok(SchedulerRef::new(node, LeastLoadScheduler::new(shards, watch_members(node, workers)?)))
+                };
+                options.serve_object(None, host_scheduler, || {}).await
             }
             #[cfg(feature = "gateway")]
             Self::Gateway { listen, listen_on_stdin, process, shards, schedulers } => {
@@ -132,4 +112,27 @@ impl Role {
             }
         }
     }
+}
+
+async fn serve_shard(options: NodeOptions, repair_delay: Duration) -> Result<()> {
+    let has_new_key = !options.directory.join(KEY_FILE).try_exists()?;
+    let (opened_shard, handover_path) = (Arc::new(SetOnce::new()), options.directory.join(HANDOVER_FILE));
+    // A file that exists before the takeover can be part of a snapshot.
+    let is_cleared = fs::remove_file(&handover_path).err().is_none_or(|error| error.kind() == io::ErrorKind::NotFound);
+    let host_shard = async |node: &Node| {
+        record_shard();
+        let has_all_copies = has_new_key || is_cleared && fs::remove_file(&handover_path).is_ok();
+        let shard = Arc::new(DiskShard::open(node, &options.directory, ShardOptions { repair_delay, has_all_copies })?);
+        shard.spawn_disk_monitor(node.clone());
+        let object = ObjectName::Shard.host_object(node, ShardRef::new(node, shard.clone()));
+        _ = opened_shard.set(shard);
+        Ok(object)
+    };
+    let finish_handover = || {
+        // Without the file, the successor only needs one more answer for its catch-up.
+        if opened_shard.get().is_some_and(|shard| shard.has_all_copies()) {
+            _ = fs::write(&handover_path, "");
+        }
+    };
+    options.serve_object(Some(add_loader(Node::builder(), opened_shard.clone())), host_shard, finish_handover).await
 }

@@ -38,7 +38,7 @@ const MAP_NUMBER_KEY: &str = "shard-map";
 /// A method with a `version` fails with [`BuildError::StaleMap`] unless the shard has that map.
 #[tercet::interface(concurrent)]
 pub trait Shard {
-    /// Returns those of `digests` that this shard stores. It serves gateways of release 0.3.0 during an upgrade.
+    /// Returns those of `digests` that this shard stores. It serves an upgrade from release 0.3.0.
     async fn find(&self, digests: Vec<Digest>) -> Result<Vec<Digest>, BuildError>;
     /// Returns the content of a blob, from `offset` on. A corrupt blob is removed, and reported as missing.
     async fn get(&self, digest: Digest, #[serde(default)] offset: u64) -> Result<ByteStream, BuildError>;
@@ -50,7 +50,7 @@ pub trait Shard {
     async fn pull(&self, context: Context, digest: Digest, source: BlobRef) -> Result<Blob, BuildError>;
     /// Fails unless this shard can store a blob of `size` bytes now.
     async fn check_space(&self, size: u64) -> Result<(), BuildError>;
-    /// Returns this shard's copy of the record of `key`. It serves gateways of release 0.3.0 during an upgrade.
+    /// Returns this shard's copy of the record of `key`. It serves an upgrade from release 0.3.0.
     async fn read_record(&self, key: Digest) -> Result<RecordCopy, BuildError>;
     /// Stores `record` durably on this shard and its candidates, except on one that has a later version.
     async fn write_record(&self, context: Context, key: Digest, record: Record) -> Result<(), BuildError>;
@@ -76,6 +76,8 @@ pub trait Shard {
     async fn mark_record(&self, version: MapVersion, key: Digest, record_version: u64) -> Result<(), BuildError>;
     /// Returns [`ShardMap::count_replicated_shards`] of this shard's map.
     async fn check_map(&self, version: MapVersion) -> Result<usize, BuildError>;
+    /// Returns whether this shard has no blob and no record.
+    async fn is_empty(&self) -> Result<bool, BuildError>;
     /// Merges `map` into this shard's, and returns the result.
     async fn exchange_map(&self, map: ShardMap) -> Result<ShardMap, BuildError>;
     /// Returns once each file of this shard is on its candidates, even if the shard `shard_id` has just lost any.
@@ -159,6 +161,11 @@ impl DiskShard {
             jobs: Mutex::default(),
             retention_budget,
         })
+    }
+
+    /// Returns whether the directory certainly has each file that this shard has confirmed.
+    pub(crate) fn has_all_copies(&self) -> bool {
+        self.replica.has_all_copies()
     }
 
     /// Starts a task that fails the health check of `node` while the disk cannot store blobs.
@@ -272,6 +279,10 @@ impl Shard for DiskShard {
 
     async fn check_map(&self, version: MapVersion) -> Result<usize> {
         Ok(self.replica.check_map(version)?.count_replicated_shards())
+    }
+
+    async fn is_empty(&self) -> Result<bool> {
+        Ok(self.store.list_files(|_| true).await?.is_empty())
     }
 
     async fn exchange_map(&self, map: ShardMap) -> Result<ShardMap> {

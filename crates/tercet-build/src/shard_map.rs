@@ -28,7 +28,7 @@ pub struct ShardMap {
 /// Identifies a [`ShardMap`] in a request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapVersion {
-    /// Increases with each change. It is 0 for the empty map.
+    /// Increases with each change. It is 0 for the empty map, and while a shard runs release 0.3.0.
     pub number: u64,
     /// Distinguishes two concurrent changes.
     checksum: u64,
@@ -71,6 +71,13 @@ struct Entry {
 }
 
 impl ShardMap {
+    /// Returns a client's substitute for a map while a shard runs release 0.3.0. It has the version of the empty map.
+    pub(crate) fn create_provisional(uris: &[Uri]) -> Self {
+        let create_entry =
+            |uri: &Uri| Entry { uri: uri.clone(), generation: 0, status: ShardStatus::Active, is_replicated: false };
+        Vec::from_iter(uris.iter().map(create_entry)).into()
+    }
+
     /// Returns the version, which every request for a file carries.
     pub fn version(&self) -> MapVersion {
         self.version
@@ -110,6 +117,10 @@ impl ShardMap {
         entries.map(|entry| &entry.uri)
     }
 
+    pub(crate) fn find_uri(&self, id: NodeId) -> Option<&Uri> {
+        Some(&self.entries.get(&id)?.uri)
+    }
+
     pub(crate) fn list_ids(&self, status: ShardStatus) -> impl Iterator<Item = NodeId> {
         self.entries.iter().filter(move |(_, entry)| entry.status == status).map(|(id, _)| *id)
     }
@@ -123,17 +134,19 @@ impl ShardMap {
         self.entries.get(&id).is_some_and(|entry| entry.is_replicated)
     }
 
-    /// Returns the number of copies that confirm a write. With two shards it is 1, so that writes outlast either.
+    /// Returns the number of copies that confirm a write.
     pub(crate) fn count_required_copies(&self) -> usize {
-        let shard_count = self.active_ids.len() + self.list_ids(ShardStatus::Down).count();
-        if shard_count > COPY_COUNT && self.active_ids.len() >= COPY_COUNT { COPY_COUNT } else { 1 }
+        if self.version.number > 0 && self.active_ids.len() >= COPY_COUNT { COPY_COUNT } else { 1 }
     }
 
     /// Returns whether the shards that have an `authority` for `digest` include one with its latest confirmed write.
     pub(crate) fn is_decided(&self, digest: Digest, authority: impl Fn(NodeId) -> Option<Authority>) -> bool {
         let candidate_ids = self.list_candidates(digest).into_iter();
+        // The fence of a later map can leave out one shard, which must not decide alone.
+        let answer_count = self.active_ids.iter().filter(|&&id| authority(id).is_some()).count();
         candidate_ids.filter(|&id| authority(id) == Some(Authority::Candidate)).count() >= READ_QUORUM
-            || self.is_covered(|id| authority(id).map(|authority| authority != Authority::None))
+            || answer_count >= READ_QUORUM.min(self.active_ids.len())
+                && self.is_covered(|id| authority(id).map(|authority| authority != Authority::None))
     }
 
     /// Returns whether the holders that have answered have a copy of each confirmed file that any shard still has.
@@ -158,13 +171,14 @@ impl ShardMap {
         Vec::from_iter(self.entries.values().chain(other.entries.values()).cloned()).into()
     }
 
-    /// Returns this map with the shards of `uris`, which can hold the only copy of a file.
-    pub(crate) fn add_shards<'a>(&self, uris: impl IntoIterator<Item = &'a Uri>) -> Self {
+    /// Returns this map with the shards of `uris`. A new one can hold the only copy of a file, unless in `empty_ids`.
+    pub(crate) fn add_shards<'a>(&self, uris: impl IntoIterator<Item = &'a Uri>, empty_ids: &[NodeId]) -> Self {
         let create_entry = |uri: &Uri| Entry {
             uri: uri.clone(),
             generation: self.entries.get(&uri.node_id()).map_or(0, |entry| entry.generation).saturating_add(1),
             status: ShardStatus::Active,
-            is_replicated: false,
+            is_replicated: (self.is_replicated(uri.node_id()) || empty_ids.contains(&uri.node_id()))
+                && self.count_required_copies() == COPY_COUNT,
         };
         self.apply_changes(uris.into_iter().filter(|uri| !self.has_uri(uri)).map(create_entry).collect())
     }
@@ -208,9 +222,12 @@ impl ShardMap {
     }
 }
 
-/// Keeps the latest entry of each shard.
+/// Keeps the latest entry of each shard. Any other entry replaces all provisional ones.
 impl From<Vec<Entry>> for ShardMap {
     fn from(mut entries: Vec<Entry>) -> Self {
+        if entries.iter().any(|entry| entry.generation > 0) {
+            entries.retain(|entry| entry.generation > 0);
+        }
         entries.sort_by_cached_key(|entry| (entry.generation, entry.status, entry.uri.expose(), entry.is_replicated));
         let mut map = Self::default();
         map.entries.extend(entries.into_iter().map(|entry| (entry.uri.node_id(), entry)));

@@ -29,7 +29,7 @@ const UPLOAD_PREFIX: &str = "upload-";
 const UPLOAD_SUFFIX_LENGTH: usize = 6;
 const SHA256_PREFIX: &str = "sha256-";
 const RECORD_EXTENSION: &str = "record";
-/// The file of the shard map. It starts with a line that has its own ID, in hexadecimal.
+/// The file of the shard map.
 const MAP_FILE: &str = "node.map";
 
 /// Runs all writes. On a stalled disk they block its threads, and leave those of the reads.
@@ -99,25 +99,18 @@ impl Store {
         self.abandon_if_stalled(check_disk(self.directory.clone(), size)).await
     }
 
-    /// Returns what [`Self::write_map_file`] has stored, and whether the file is the original, unlike one of a backup.
-    pub fn load_map_file(&self) -> io::Result<Option<(Vec<u8>, bool)>> {
-        let mut content = Vec::new();
-        let read_file = |mut file: File| file.read_to_end(&mut content).and_then(|_| read_file_id(&file));
-        let file_id = match File::open(self.directory.path.join(MAP_FILE)).and_then(read_file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound || is_file_unreadable(&error) => return Ok(None),
-            result => result?,
-        };
-        let mut lines = content.splitn(2, |&byte| byte == b'\n');
-        let is_original = lines.next() == Some(hex::encode(file_id).as_bytes());
-        Ok(lines.next().map(|content| (content.to_vec(), is_original)))
+    /// Returns what [`Self::write_map_file`] has stored.
+    pub fn load_map_file(&self) -> io::Result<Option<Vec<u8>>> {
+        match fs::read(self.directory.path.join(MAP_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_file_unreadable(&error) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// Replaces the content of [`MAP_FILE`] durably.
     pub async fn write_map_file(&self, content: String) -> Result<()> {
         let (store, path) = (self.clone(), self.directory.path.join(MAP_FILE));
-        let encode_file = move |file: &File| {
-            Ok(tercet::Bytes::from(format!("{}\n{content}\n", hex::encode(read_file_id(file)?))).into())
-        };
+        let encode_file = move |_: &File| Ok(tercet::Bytes::from(content).into());
         self.abandon_if_stalled(async move { store.write_file(path, encode_file, |_| Ok(true)).await }).await
     }
 
@@ -130,6 +123,11 @@ impl Store {
     pub fn has_damaged_blob(&self, digest: Digest) -> bool {
         let damaged_paths = self.damaged_paths.lock();
         !damaged_paths.is_empty() && damaged_paths.contains(&self.locate_file(digest))
+    }
+
+    /// Returns whether this process has found any file to be damaged, and has not stored it since.
+    pub fn has_damaged_file(&self) -> bool {
+        !self.damaged_paths.lock().is_empty()
     }
 
     /// Returns those of `digests` that are stored durably.

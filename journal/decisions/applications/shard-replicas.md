@@ -5,7 +5,7 @@ caught up decide a miss. A mergeable, numbered map on the shards replaces each p
 
 ## Invariants
 
-With three shards or more:
+With two shards or more:
 
 1. **Two copies.** A confirmed file is durable on two shards. Two of its three candidates have it, or have marked its key as
    incomplete because their disks refused it. No shard deletes an intact blob, or replaces a record with an earlier one.
@@ -14,13 +14,13 @@ With three shards or more:
 4. **Catch-up.** A shard answers as a candidate only after every holder, or all but one, has restored invariant 1 for it, since
    its start and since the key's candidates last changed.
 5. **Decision.** A miss, or a record's version, needs two such candidates, or else every holder. One holder may be silent if its
-   files have a second copy and no other can have lost any. Anything else is undecided: an error for a blob, and a run for an action.
+   files have a second copy, two others answer, and none of those can have lost any. Anything else is undecided: an error for a blob, and a run for an action.
 6. **Monotonic reads.** A lookup that finds the latest record on one shard has it copied before it returns it.
 
 1 and 4 make two candidates include a confirmed write, and 2 and 3 extend that across maps. `random_faults.rs` checks what follows
 for clients: each confirmed blob is found, no lookup returns less than an earlier write or lookup, and each blob ends with two copies.
 
-With one or two shards, one copy confirms a write and a lookup needs every shard. Two shards cannot have both without an arbiter.
+With one or two shards, a write and a lookup need every shard. [replica-answers](../../bugs/tercet-build/replica-answers.md) has the holes that a test of this design found.
 
 ## The problem
 
@@ -47,8 +47,8 @@ These were compared on paper; only the chosen ones were built.
 | | **Mark the refused key in memory** | Chosen. A catch-up repeats the refusal, so the mark needs no disk. |
 | Files that are elsewhere | Inventories, or a list of earlier maps | Either needs its own rules for expiry. |
 | | **Ask every holder until the catch-up** | Chosen. It also is the migration: a shard of an earlier release joins as one whose files can be anywhere. |
-| A restart beside a shard that is down | Trust no disk | A power cut after which one shard stays down would stop all builds until an operator acts. |
-| | **Trust a disk with its original `node.map`** | Chosen. It detects an empty or copied directory, but not a block snapshot (K275). |
+| A restart beside a shard that is down | **Trust no disk, except across a takeover** | Chosen later, since only this is never wrong. A power cut after which one shard stays down stops all builds until an operator acts. |
+| | Trust a disk with its original `node.map` | Built first. It detects an empty or copied directory, but not a block snapshot. |
 
 ## What failed
 

@@ -13,7 +13,7 @@ use tercet::{Bytes, NodeId};
 use super::{Client, search::Attempt};
 use crate::{
     BuildError, Digest, Record, RecordCopy, Result,
-    error::{Backoff, retry_operation},
+    error::{Backoff, is_unsupported, retry_operation},
     member::abandon_if_suspect,
     placement::{CANDIDATE_COUNT, COPY_COUNT, rank_shards},
     shard::{ShardRef, attach_map_number},
@@ -163,7 +163,15 @@ impl Client {
         let is_decided = |answers: &Answers| map.is_decided(key, |id| Some(answers.copies.get(&id)?.1));
         for mut ids in [map.list_candidates(key), map.list_holders().collect()] {
             ids.retain(|&id| asked_ids.insert(id));
-            let look_up_record = |_, shard: ShardRef| async move { Ok(shard.look_up_record(version, key).await?) };
+            let look_up_record = |_, shard: ShardRef| async move {
+                match shard.look_up_record(version, key).await {
+                    // With a provisional map, a shard of release 0.3.0 answers for its own files.
+                    Err(error) if version.number == 0 && is_unsupported(&error) => {
+                        Ok(shard.read_record(key).await?.map(|copy| (copy, Authority::Local)))
+                    }
+                    result => Ok(result?),
+                }
+            };
             answers.copies.extend(attempt.ask_shards(ids, look_up_record).await);
             // A shard beyond the candidates can have the original of a restored record, or its replacement.
             let is_restored = answers.copies.values().any(|(copy, _)| matches!(copy, RecordCopy::Restored(_)));

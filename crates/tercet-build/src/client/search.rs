@@ -12,11 +12,11 @@ use tercet::NodeId;
 use super::Client;
 use crate::{
     Blob, BuildError, Digest, Result,
-    error::Backoff,
+    error::{Backoff, is_unsupported},
     member::get_member,
     replica::BlobCopy,
     shard::ShardRef,
-    shard_map::{Authority, ShardMap},
+    shard_map::{Authority, MapVersion, ShardMap},
 };
 
 /// The first attempt of a lookup waits this long for a shard, since the others can probably decide without it.
@@ -73,7 +73,10 @@ impl<'a> Attempt<'a> {
     /// Returns the error of an attempt that has not decided `digest`.
     pub fn describe_failure(&self, digest: Digest) -> BuildError {
         let cause = match self.failures.iter().next() {
-            Some((id, error)) => format!("{} shards have failed, such as {id}: {error}", self.failures.len()),
+            Some((id, error)) => format!(
+                "{} shards have failed, such as {id}: {error}; restart them, or remove them if they are lost",
+                self.failures.len()
+            ),
             None => "its second copy is being stored".into(),
         };
         BuildError::Unavailable(format!(
@@ -130,16 +133,16 @@ impl Client {
                     requests.entry(id).or_default().push(digest);
                 }
             }
-            let look_up_blobs = |id, shard: ShardRef| {
+            let search_shard = |id, shard: ShardRef| {
                 let (digests, version, mut copies) = (&requests[&id], map.version(), Vec::new());
                 async move {
                     for digests in digests.chunks(MAX_DIGESTS_PER_CALL) {
-                        copies.extend(shard.look_up_blobs(version, digests.to_vec()).await??);
+                        copies.extend(look_up_blobs(&shard, version, digests).await?);
                     }
                     Ok(Ok(copies))
                 }
             };
-            for (id, copies) in attempt.ask_shards(requests.keys().copied(), look_up_blobs).await {
+            for (id, copies) in attempt.ask_shards(requests.keys().copied(), search_shard).await {
                 for (&digest, copy) in requests[&id].iter().zip(copies) {
                     match (copy, search.denials.get_mut(&digest)) {
                         (BlobCopy::Absent(authority), Some(denials)) => _ = denials.insert(id, authority),
@@ -158,5 +161,20 @@ impl Client {
                 return;
             }
         }
+    }
+}
+
+/// Calls [`ShardRef::look_up_blobs`]. With a provisional map, a shard of release 0.3.0 answers for its own files.
+async fn look_up_blobs(shard: &ShardRef, version: MapVersion, digests: &[Digest]) -> Result<Vec<BlobCopy>> {
+    match shard.look_up_blobs(version, digests.to_vec()).await {
+        Err(error) if version.number == 0 && is_unsupported(&error) => {
+            let found_digests = HashSet::<_>::from_iter(shard.find(digests.to_vec()).await??);
+            let describe_copy = |digest| match found_digests.contains(digest) {
+                true => BlobCopy::Present,
+                false => BlobCopy::Absent(Authority::Local),
+            };
+            Ok(digests.iter().map(describe_copy).collect())
+        }
+        result => result?,
     }
 }

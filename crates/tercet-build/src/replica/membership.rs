@@ -1,16 +1,19 @@
 //! A shard's part in the shard map: it stores the map, catches up after each start and change, and reports a failure.
 
-use std::{collections::HashMap, convert::Infallible, io, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    convert::Infallible,
+    io,
+    time::Duration,
+};
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
-use serde::{Deserialize, Serialize};
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tercet::NodeId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Replica;
 use crate::{
     BuildError, Digest, HashFunction, Result,
-    member::get_member,
     placement::COPY_COUNT,
     shard::ShardRef,
     shard_map::{ShardMap, ShardStatus},
@@ -23,41 +26,21 @@ const REPAIR_TIMEOUT: Duration = Duration::from_hours(24);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const PERSIST_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The content of a shard's map file, as JSON.
-#[derive(PartialEq, Serialize, Deserialize)]
-struct MapFile {
-    has_all_copies: bool,
-    shards: ShardMap,
-}
-
-/// Returns the stored map, and whether the directory has all its copies. A restored or emptied one may not.
-pub fn load_map(store: &Store) -> io::Result<(ShardMap, bool)> {
-    let (content, is_original) = store.load_map_file()?.unwrap_or_default();
-    Ok(match serde_json::from_slice(&content) {
-        Ok(MapFile { has_all_copies, shards }) => (shards, has_all_copies && is_original),
-        Err(_) => (ShardMap::default(), false),
-    })
+/// Returns the stored map. The shard gets it from others if the file is absent or damaged.
+pub fn load_map(store: &Store) -> io::Result<ShardMap> {
+    Ok(store.load_map_file()?.and_then(|content| serde_json::from_slice(&content).ok()).unwrap_or_default())
 }
 
 impl Replica {
-    /// Stores each change of the map. Other shards also have it, so a disk that takes no writes costs only a catch-up.
+    /// Stores each change of the map. Other shards also have it, so a disk that takes no writes costs nothing.
     pub(super) async fn persist_map(&self) -> Infallible {
-        let mut stored_state = None;
         loop {
-            let (map, has_all_copies) = (self.shards.map(), self.state.lock().has_all_copies);
-            let state = Some((map.version(), map.count_replicated_shards(), has_all_copies));
-            if state != stored_state {
-                let file = MapFile { has_all_copies, shards: ShardMap::clone(&map) };
-                let content = serde_json::to_string(&file).expect("a map has only strings and numbers");
-                if self.store.write_map_file(content).await.is_ok() {
-                    stored_state = state;
-                }
-            }
-            tokio::select! {
-                () = sleep(PERSIST_INTERVAL) => {}
-                _ = self.shards.wait_for_map(|new_map| *new_map != *map) => {}
+            let map = self.shards.wait_for_map(|map| map.version().number > 0).await;
+            let content = serde_json::to_string(&*map).expect("a map has only strings and numbers");
+            match self.store.write_map_file(content + "\n").await {
+                Ok(()) => _ = self.shards.wait_for_map(|new_map| *new_map != *map).await,
+                Err(_) => sleep(MAX_RETRY_DELAY).await,
             }
         }
     }
@@ -181,7 +164,7 @@ impl Replica {
             let elapsed = start.elapsed().min(MAX_PROBE_INTERVAL + CONTACT_TIMEOUT);
             let duration = elapsed + outage.filter(|outage| outage.0 == id).map_or(Duration::ZERO, |outage| outage.1);
             outage = Some((id, duration));
-            if duration >= repair_delay && self.can_replace_shard(&map, id) {
+            if duration >= repair_delay && self.can_replace_shard(&map, id).await {
                 tracing::warn!(%id, ?duration, "a shard does not answer; the others copy its files");
                 let new_map = map.change_status(id, ShardStatus::Down);
                 self.shards.update_map(|map| map.merge_changes(&new_map));
@@ -191,11 +174,18 @@ impl Replica {
     }
 
     /// Returns whether the other shards can restore two copies of each file of the shard `id`.
-    fn can_replace_shard(&self, map: &ShardMap, id: NodeId) -> bool {
-        let is_healthy = |id| id == self.own_id() || get_member(self.shards.members(), id).is_ok();
+    async fn can_replace_shard(&self, map: &ShardMap, id: NodeId) -> bool {
+        let probe_shard = |id| async move {
+            let check_map = |shard: ShardRef| shard.check_map(map.version()).timeout(CONTACT_TIMEOUT);
+            (id == self.own_id() || self.shards.call_shard(id, check_map).await.is_ok()).then_some(id)
+        };
+        let probes = map.list_holders().filter(|&other_id| other_id != id).map(probe_shard);
         map.active_ids().len() > COPY_COUNT
             && map.find_status(self.own_id()) == Some(ShardStatus::Active)
             && map.is_replicated(id)
-            && map.is_covered(|other_id| (other_id != id && is_healthy(other_id)).then_some(true))
+            && {
+                let healthy_ids = HashSet::<_>::from_iter(join_all(probes).await.into_iter().flatten());
+                map.is_covered(|other_id| healthy_ids.contains(&other_id).then_some(true))
+            }
     }
 }

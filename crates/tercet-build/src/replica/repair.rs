@@ -22,7 +22,6 @@ use super::{BlobCopy, Replica};
 use crate::{
     BuildError, CONCURRENT_TRANSFERS, Digest, Key, Record, RecordCopy, Result,
     error::retry_operation,
-    member::get_member,
     placement::{COPY_COUNT, rank_shards},
     shard::ShardRef,
     shard_map::{MapVersion, ShardMap},
@@ -199,7 +198,7 @@ impl Replica {
         };
         let result = self.shards.call_shard(id, send_content).await;
         if let Err(BuildError::InvalidArgument(_) | BuildError::Unavailable(_)) = result
-            && get_member(self.shards.members(), id).is_ok()
+            && self.shards.connect_shard(id).await.is_ok()
             && let Err(error @ BuildError::Missing(_)) = self.store.read_blob(digest, 0).await
         {
             return Err(error);

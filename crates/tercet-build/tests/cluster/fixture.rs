@@ -45,13 +45,7 @@ impl Fixture {
 
     /// Starts nodes that ignore SIGXFSZ, so that a write beyond `Resource::Fsize` fails as on a full disk.
     pub async fn start_shards_with_size_limits(shard_count: u16) -> Self {
-        let ignore_signal = |role: &str| {
-            let mut command = Command::new("sh");
-            command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#, env!("CARGO_BIN_EXE_tercet-build"), role]);
-            command.env("RUST_LOG", "off");
-            command
-        };
-        Self::start_commands(shard_count, tempfile::tempdir().unwrap(), ignore_signal).await
+        Self::start_commands(shard_count, tempfile::tempdir().unwrap(), create_command_without_size_signal).await
     }
 
     pub async fn start_commands(shard_count: u16, directory: TempDir, create_command: fn(&str) -> Command) -> Self {
@@ -66,6 +60,13 @@ impl Fixture {
 pub fn create_command(role: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tercet-build"));
     command.arg(role).env("RUST_LOG", "error");
+    command
+}
+
+pub fn create_command_without_size_signal(role: &str) -> Command {
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#, env!("CARGO_BIN_EXE_tercet-build"), role]);
+    command.env("RUST_LOG", "off");
     command
 }
 

@@ -52,7 +52,7 @@ async fn count_sent_bytes(processes: &[Process]) -> u64 {
 
 /// Runs a job with one input of `length` bytes on every worker at once, and returns the copies that the shards send.
 async fn count_sent_copies(worker_count: u16, length: usize) -> f64 {
-    let [shard_count, worker_count, scheduler_count] = [1, worker_count, 1].map(|count| count.try_into().unwrap());
+    let [shard_count, worker_count, scheduler_count] = [3, worker_count, 1].map(|count| count.try_into().unwrap());
     let (directory, size) = (tempfile::tempdir().unwrap(), ClusterSize { shard_count, worker_count, scheduler_count });
     let cluster = Cluster::start(directory.path(), size, create_command).await.unwrap();
     let (input, digest) = upload_large_input(&connect_client(&cluster).await, length).await;
@@ -94,6 +94,23 @@ async fn worker_reuses_an_input_unless_a_command_has_modified_it() {
     }
     let sent_bytes = run_script("sha256sum < input").await;
     assert!(run_script("sha256sum < input").await - sent_bytes < LENGTH as u64 / 8);
+}
+
+#[tokio::test]
+async fn worker_does_not_accept_the_ranges_that_a_command_has_modified_on_another() {
+    let Fixture { client, cluster, directory } = &Fixture::start().await;
+    let (input, digest) = upload_large_input(client, LENGTH).await;
+    let mut blocked = BlockedJob::new();
+    blocked.job.arguments[2].insert_str(0, "dd if=/dev/zero of=input bs=1M seek=1 count=2 conv=notrunc status=none; ");
+    blocked.job.inputs.push(input.clone());
+    let (execution, ()) = tokio::join!(client.execute_job(&blocked.job), async {
+        blocked.wait_for_start().await;
+        let log = directory.path().join("hashes");
+        execute_on_each_worker(cluster, &create_job(&format!("sha256sum < input >> {log:?}"), vec![input], &[])).await;
+        assert_eq!(fs::read_to_string(log).unwrap(), format!("{}  -\n", hex::encode(digest.hash)).repeat(2));
+        blocked.unblock();
+    });
+    assert_eq!((execution.unwrap().result.exit_code, blocked.list_starts().len()), (0, 1));
 }
 
 #[tokio::test]

@@ -19,3 +19,4 @@ mod retries;
 mod shards;
 mod storage;
 mod takeovers;
+mod upgrades;

@@ -135,7 +135,7 @@ async fn client_uploads_while_the_listed_directory_of_another_shard_is_unmounted
         return;
     }
     let directory = prepare_directory("mkdir disk shard-0; mount --bind disk shard-0");
-    let Fixture { cluster, directory, .. } = &Fixture::start_shards_in(2, directory).await;
+    let Fixture { cluster, directory, .. } = &Fixture::start_shards_in(3, directory).await;
     let (node, paths) =
         (Node::builder().start().await.unwrap(), ["shard-0", "shard-1"].map(|name| directory.path().join(name)));
     let client = Client::watch_lists(&node, paths.into(), list_uri_files(&cluster.schedulers)).await.unwrap();

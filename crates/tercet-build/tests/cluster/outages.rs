@@ -143,7 +143,7 @@ async fn job_uses_another_copy_of_a_corrupt_input() {
 
 #[tokio::test]
 async fn jobs_and_streams_avoid_a_worker_and_a_shard_whose_disks_fail() {
-    let Fixture { client, directory, .. } = &Fixture::start_shards(2).await;
+    let Fixture { client, directory, .. } = &Fixture::start_shards(3).await;
     replace_with_file(&directory.path().join("worker-0/tercet-jobs"));
     fs::remove_dir_all(directory.path().join("shard-0")).unwrap();
     for text in (0..20).map(|index| index.to_string()) {

@@ -35,6 +35,9 @@ enum Fault {
     Removal,
     /// Requests can fail meanwhile, but must get no wrong answer.
     EmptyDiskBesideOutage,
+    RollbackBesideOutage,
+    /// One shard is taken over while the other, which has an empty disk, catches up.
+    TakeoverDuringCatchUp,
 }
 
 /// What the clients have been told.
@@ -59,8 +62,17 @@ async fn confirmed_files_outlast_random_faults() {
     let reads = join_all([(); 4].map(|()| read_files(&reader, &history, StdRng::from_rng(&mut rng))));
     let inject_faults = async {
         use Fault::*;
-        let mut faults =
-            [Restart, Pause, EmptyDisk, Rollback, Removal, EmptyDiskBesideOutage].repeat(round_count as usize);
+        let mut faults = [
+            Restart,
+            Pause,
+            EmptyDisk,
+            Rollback,
+            Removal,
+            EmptyDiskBesideOutage,
+            RollbackBesideOutage,
+            TakeoverDuringCatchUp,
+        ]
+        .repeat(round_count as usize);
         faults.shuffle(&mut rng);
         for fault in faults {
             inject_fault(&mut fixture, &list, fault, &mut rng).await;
@@ -111,9 +123,17 @@ async fn inject_fault(fixture: &mut Fixture, list: &watch::Sender<Vec<Uri>>, fau
             wait_for_repair(&other_uris).await;
             list.send_replace(uris.clone());
         }
-        Fault::EmptyDiskBesideOutage => {
-            join_all([index, other_index].map(|index| fixture.kill_shard(index))).await;
+        Fault::TakeoverDuringCatchUp => {
+            fixture.kill_shard(index).await;
             fixture.replace_data(index, None);
+            fixture.cluster.shards[index].restart().await.unwrap();
+            for index in [other_index, index] {
+                fixture.take_over_shard(index).await;
+            }
+        }
+        Fault::EmptyDiskBesideOutage | Fault::RollbackBesideOutage => {
+            join_all([index, other_index].map(|index| fixture.kill_shard(index))).await;
+            fixture.replace_data(index, matches!(fault, Fault::RollbackBesideOutage).then(|| snapshot.path()));
             fixture.cluster.shards[index].restart().await.unwrap();
             sleep(3 * delay).await;
             fixture.cluster.shards[other_index].restart().await.unwrap();

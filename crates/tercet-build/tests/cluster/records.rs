@@ -64,7 +64,7 @@ async fn conflicting_records_without_versions_are_a_miss() {
 
 #[tokio::test]
 async fn damaged_copy_that_cannot_be_replaced_does_not_hide_a_later_record() {
-    let (fixture, key) = (Fixture::start_shards(2).await, hash_text("key"));
+    let (fixture, key) = (Fixture::start_shards(3).await, hash_text("key"));
     // A directory cannot be read, replaced or unlinked, also by root.
     fs::create_dir_all(locate_record(&fixture, 0, key).join("entry")).unwrap();
     fixture.client.write_record(key, "record".into()).await.unwrap();

@@ -3,9 +3,13 @@
 use std::{fs, path::Path, process::Stdio, time::Duration};
 
 use futures_util::future::join_all;
-use rustix::process::Signal;
+use rustix::process::{Resource, Signal};
 use tercet::{Bytes, Node, Uri};
-use tercet_build::{BuildError, Client, Digest, HashFunction, Record, ShardStatus};
+use tercet_build::{
+    BuildError, Client, Digest, HashFunction, Record, ShardMap, ShardSet, ShardStatus, cluster::list_uri_files,
+    role::load_uris,
+};
+use tokio::sync::watch;
 
 use crate::{fixture::*, shards::*};
 
@@ -117,21 +121,107 @@ async fn shard_that_cannot_catch_up_decides_nothing() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the search has decided")]
 async fn blob_is_not_missing_after_a_rollback_beside_an_outage() {
     let mut fixture = Fixture::start_shards(3).await;
     wait_for_map_files(&fixture).await;
     let (snapshot, text) =
         (fixture.create_snapshot(0), fixture.select_texts("text", |candidates| candidates[2] == 2).next().unwrap());
     fixture.kill_shard(2).await;
-    let digests = [fixture.client.upload_bytes(hash_text(&text), text.into()).await.unwrap().digest];
+    let texts = [text];
+    store_texts(&fixture.client, &texts, "record").await;
     join_all([0, 1].map(|index| fixture.kill_shard(index))).await;
     fixture.replace_data(0, Some(snapshot.path()));
     for index in [0, 2] {
         fixture.cluster.shards[index].restart().await.unwrap();
     }
-    let blobs = fixture.client.find_blobs(&digests).await;
-    assert!(blobs.is_err(), "the search has decided: {blobs:?}");
+    let client = connect_client(&fixture.cluster).await;
+    check_lookups_are_undecided(&client, hash_text(&texts[0])).await;
+    // The successor must not trust what its predecessor could not.
+    fixture.take_over_shard(0).await;
+    check_lookups_are_undecided(&client, hash_text(&texts[0])).await;
+    fixture.cluster.shards[1].restart().await.unwrap();
+    check_texts(&client, &texts, "record").await;
+}
+
+#[tokio::test]
+async fn shards_that_are_taken_over_beside_an_outage_decide_lookups() {
+    let (mut fixture, texts) = (Fixture::start_shards(3).await, list_texts("text"));
+    store_texts(&fixture.client, &texts, "record").await;
+    fixture.kill_shard(2).await;
+    for index in [0, 1, 0] {
+        fixture.take_over_shard(index).await;
+    }
+    let client = connect_client(&fixture.cluster).await;
+    check_texts(&client, &texts, "record").await;
+    store_texts(&client, &list_texts("new"), "record").await;
+}
+
+#[tokio::test]
+async fn takeover_does_not_turn_a_corrupt_copy_into_a_miss() {
+    let mut fixture = Fixture::start_shards(3).await;
+    let texts = [fixture.select_texts("text", |candidates| candidates[2] == 2).next().unwrap()];
+    let digests = [fixture.client.upload_bytes(hash_text(&texts[0]), texts[0].clone().into()).await.unwrap().digest];
+    let shards = connect_shards(&fixture.cluster).await;
+    fixture.kill_shard(1).await;
+    fs::write(locate_shard_blob(fixture.directory.path(), 0, digests[0]), texts[0].to_uppercase()).unwrap();
+    assert!(matches!(shards[0].get(digests[0], 0).await.unwrap(), Err(BuildError::Missing(_))));
+    fixture.take_over_shard(0).await;
+    let client = connect_client(&fixture.cluster).await;
+    tokio::time::timeout(UNDECIDED_PERIOD, client.find_blobs(&digests)).await.expect_err("the search has decided");
+}
+
+/// The shard that was paused has the map in which it is one of two active shards.
+#[tokio::test]
+async fn one_shard_with_an_earlier_map_decides_nothing() {
+    let mut fixture = Fixture::start_shards_with_early_repair(3).await;
+    let (uris, node) = (load_shard_uris(&fixture.cluster), Node::builder().start().await.unwrap());
+    fixture.client = connect_node(&node, &fixture.cluster).await;
+    fixture.kill_shard(2).await;
+    wait_for_repair(&uris[..2]).await;
+    let schedulers = load_uris(&list_uri_files(&fixture.cluster.schedulers)).unwrap();
+    fixture.cluster.schedulers[0].send_signal(Signal::KILL).unwrap();
+    fixture.cluster.shards[1].send_signal(Signal::STOP).unwrap();
+    fixture.cluster.shards[2].restart().await.unwrap();
+    wait_until(|| fixture.client.shard_map().active_ids().len() == 3).await;
+    // A copy for the paused shard would wait in its socket.
+    let text = fixture.select_texts("text", |candidates| candidates[2] == 1).next().unwrap();
+    let digests = [fixture.client.upload_bytes(hash_text(&text), text.into()).await.unwrap().digest];
+    // The fixture's client would send the later map.
+    node.shutdown().await;
+    join_all([0, 2].map(|index| fixture.kill_shard(index))).await;
+    fixture.cluster.shards[1].send_signal(Signal::CONT).unwrap();
+    let client = Client::connect(&Node::builder().start().await.unwrap(), &uris[1..2], &schedulers).await.unwrap();
+    check_lookups_are_undecided(&client, digests[0]).await;
+}
+
+#[tokio::test]
+async fn shard_that_has_just_joined_can_be_stopped() {
+    let (mut fixture, texts) = (Fixture::start_shards(4).await, list_texts("text"));
+    let ((client, list), uris) = (connect_with_list(&fixture.cluster).await, load_shard_uris(&fixture.cluster));
+    store_texts(&client, &texts, "record").await;
+    list.send_replace(uris[..3].to_vec());
+    wait_for_repair(&uris[..3]).await;
+    // The pause keeps the catch-up from ending before the shard stops.
+    fixture.cluster.shards[0].send_signal(Signal::STOP).unwrap();
+    // This client's list still has the removed shard.
+    let stale_client = connect_client(&fixture.cluster).await;
+    assert_eq!(stale_client.shard_map().find_status(uris[3].node_id()), Some(ShardStatus::Active));
+    fixture.kill_shard(3).await;
+    fixture.cluster.shards[0].send_signal(Signal::CONT).unwrap();
+    store_texts(&stale_client, &texts, "second").await;
+    fixture.cluster.shards[3].restart().await.unwrap();
+    wait_for_repair(&uris).await;
+
+    fixture.cluster.shards[0].send_signal(Signal::STOP).unwrap();
+    let directory = fixture.directory.path().join("shard-4");
+    let mut shard = create_command("shard").arg(&directory).stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    wait_until(|| directory.join("node.uri").exists()).await;
+    let uri = Uri::load(directory.join("node.uri")).unwrap();
+    list.send_modify(|uris| uris.push(uri.clone()));
+    wait_until(|| client.shard_map().find_status(uri.node_id()).is_some()).await;
+    shard.kill().await.unwrap();
+    fixture.cluster.shards[0].send_signal(Signal::CONT).unwrap();
+    store_texts(&client, &texts, "third").await;
 }
 
 #[tokio::test]
@@ -151,6 +241,55 @@ async fn wait_for_map_files(fixture: &Fixture) {
     wait_until(|| (0..fixture.cluster.shards.len()).all(|index| read_map(index).is_ok_and(is_final))).await;
 }
 
+/// Each side runs while the other is paused, and its client reaches only that side.
+#[tokio::test]
+async fn removals_on_both_sides_of_a_partition_merge_and_lose_nothing() {
+    let (fixture, texts) = (Fixture::start_shards(4).await, list_texts("text"));
+    store_texts(&fixture.client, &texts, "old").await;
+    let (uris, shards) = (load_shard_uris(&fixture.cluster), connect_shards(&fixture.cluster).await);
+    let (mut sets, first_version) = (Vec::new(), fixture.client.shard_map().version());
+    for side in [&uris[..2], &uris[2..]] {
+        let (ids, (sender, list)) = (Vec::from_iter(side.iter().map(Uri::node_id)), watch::channel(uris.clone()));
+        let node = Node::builder().peer_filter(move |peer| ids.contains(&peer)).start().await.unwrap();
+        sets.push((ShardSet::connect(&node, list).await, sender));
+    }
+    for ((set, list), (index, paused_indices)) in sets.iter().zip([(0, 2..4), (3, 0..2)]) {
+        let paused_shards = &fixture.cluster.shards[paused_indices];
+        paused_shards.iter().for_each(|shard| shard.send_signal(Signal::STOP).unwrap());
+        list.send_modify(|uris| drop(uris.remove(index)));
+        wait_until(|| set.map().version() != first_version).await;
+        shards[index].exchange_map(ShardMap::clone(&set.map())).await.unwrap().unwrap();
+        paused_shards.iter().for_each(|shard| shard.send_signal(Signal::CONT).unwrap());
+    }
+    store_texts(&fixture.client, &texts, "new").await;
+    wait_for_repair(&uris[1..3]).await;
+    wait_until(|| fixture.client.shard_map().list_holders().count() == 2).await;
+    join_all([0, 3].map(|index| fixture.kill_shard(index))).await;
+    check_texts(&connect_client(&fixture.cluster).await, &texts, "new").await;
+}
+
+#[tokio::test]
+async fn repair_passes_over_full_disks() {
+    let add_option = |role: &str| {
+        let mut command = create_command_without_size_signal(role);
+        command.args((role == "shard").then_some("--repair-delay=1s"));
+        command
+    };
+    let fixture = Fixture::start_commands(6, tempfile::tempdir().unwrap(), add_option).await;
+    let (uris, texts) = (load_shard_uris(&fixture.cluster), list_texts(&"x".repeat(5000)));
+    store_texts(&fixture.client, &texts, "record").await;
+    for index in 3..6 {
+        limit_node(&fixture.directory.path().join(format!("shard-{index}")), Resource::Fsize, 4096);
+    }
+    fixture.kill_shard(0).await;
+    wait_for_repair(&uris[1..]).await;
+    let count_copies =
+        |text: &String| fixture.list_blob_holders(hash_text(text)).iter().filter(|&&index| index > 0).count();
+    assert!(texts.iter().map(count_copies).all(|copy_count| copy_count >= 2));
+    fixture.kill_shard(1).await;
+    check_texts(&connect_client(&fixture.cluster).await, &texts, "record").await;
+}
+
 #[tokio::test]
 async fn new_shard_joins_while_another_is_down() {
     let (fixture, texts) = (Fixture::start_shards(3).await, list_texts("text"));
@@ -167,7 +306,7 @@ async fn new_shard_joins_while_another_is_down() {
 }
 
 #[tokio::test]
-async fn cluster_that_restarts_without_one_shard_decides_lookups() {
+async fn cluster_that_restarts_without_one_shard_decides_lookups_once_that_is_removed() {
     let (mut fixture, texts) = (Fixture::start_shards(4).await, list_texts("text"));
     store_texts(&fixture.client, &texts, "record").await;
     wait_for_map_files(&fixture).await;
@@ -175,7 +314,12 @@ async fn cluster_that_restarts_without_one_shard_decides_lookups() {
     for shard in &mut fixture.cluster.shards[1..] {
         shard.restart().await.unwrap();
     }
-    let client = connect_client(&fixture.cluster).await;
+    let (client, list) = connect_with_list(&fixture.cluster).await;
+    for text in &texts {
+        assert_eq!(client.download_bytes(hash_text(text)).await.unwrap(), *text);
+    }
+    client.upload_bytes(hash_text("new"), "new".into()).await.unwrap();
+    list.send_modify(|uris| drop(uris.remove(0)));
     check_texts(&client, &texts, "record").await;
     store_texts(&client, &list_texts("new"), "record").await;
 }
@@ -285,12 +429,13 @@ async fn client_that_is_cut_off_from_a_shard_finds_what_others_store_there() {
 }
 
 #[tokio::test]
-async fn two_shards_take_writes_while_one_is_paused_and_copy_them_later() {
+async fn two_shards_confirm_a_write_only_once_both_have_it() {
     let fixture = Fixture::start_shards(2).await;
     fixture.cluster.shards[0].send_signal(Signal::STOP).unwrap();
-    let digest = upload_input(&fixture.client, "input", "content").await.blob().unwrap().digest;
+    let mut upload = std::pin::pin!(upload_input(&fixture.client, "input", "content"));
+    tokio::time::timeout(2 * UNDECIDED_PERIOD, &mut upload).await.expect_err("one copy has confirmed the write");
     fixture.cluster.shards[0].send_signal(Signal::CONT).unwrap();
-    wait_until(|| fixture.list_blob_holders(digest) == [0, 1]).await;
+    assert_eq!(fixture.list_blob_holders(upload.await.blob().unwrap().digest), [0, 1]);
 }
 
 /// Each fixture has the four shard directories in which that release stored a Bazel build, without the keys and URIs.

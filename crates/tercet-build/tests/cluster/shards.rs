@@ -56,6 +56,10 @@ impl Fixture {
         wait_until(|| fs::read_dir(format!("/proc/{}/task", pid.trim())).map_or(0, Iterator::count) <= 1).await;
     }
 
+    pub async fn take_over_shard(&mut self, index: usize) {
+        self.cluster.shards[index].take_over(env!("CARGO_BIN_EXE_tercet-build").as_ref()).await.unwrap();
+    }
+
     /// Returns hard links to the data of the shard at `index`. Like a disk's snapshot, they leave no sign when restored.
     pub fn create_snapshot(&self, index: usize) -> tempfile::TempDir {
         let snapshot = tempfile::tempdir_in(self.directory.path()).unwrap();

@@ -1,0 +1,90 @@
+//! A client of this release works while some shards still run release 0.3.0.
+
+use std::{collections::HashMap, sync::Arc};
+
+use tercet::{ByteStream, Bytes, Context, Node, NodeKey};
+use tercet_build::{
+    Blob, BuildError, Client, Digest, Record, RecordCopy, ShardOptions,
+    shard::{DiskShard, Shard, ShardRef},
+};
+
+use crate::{fixture::*, shards::*};
+
+/// The methods for files that a shard of release 0.3.0 has.
+#[tercet::interface(concurrent)]
+trait OldShard {
+    async fn find(&self, digests: Vec<Digest>) -> Result<Vec<Digest>, BuildError>;
+    async fn get(&self, digest: Digest, offset: u64) -> Result<ByteStream, BuildError>;
+    async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob, BuildError>;
+    async fn read_record(&self, key: Digest) -> Result<RecordCopy, BuildError>;
+    async fn write_record(&self, context: Context, key: Digest, record: Record) -> Result<(), BuildError>;
+    async fn discard_record(&self, key: Digest, version: u64) -> Result<(), BuildError>;
+}
+
+/// It never gets a map, so it keeps one copy of each file.
+struct RestrictedShard(Arc<DiskShard>);
+
+impl OldShard for RestrictedShard {
+    async fn find(&self, digests: Vec<Digest>) -> Result<Vec<Digest>, BuildError> {
+        self.0.find(digests).await
+    }
+
+    async fn get(&self, digest: Digest, offset: u64) -> Result<ByteStream, BuildError> {
+        self.0.get(digest, offset).await
+    }
+
+    async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob, BuildError> {
+        self.0.put(context, digest, data).await
+    }
+
+    async fn read_record(&self, key: Digest) -> Result<RecordCopy, BuildError> {
+        self.0.read_record(key).await
+    }
+
+    async fn write_record(&self, context: Context, key: Digest, record: Record) -> Result<(), BuildError> {
+        self.0.write_record(context, key, record).await
+    }
+
+    async fn discard_record(&self, key: Digest, version: u64) -> Result<(), BuildError> {
+        self.0.discard_record(key, version).await
+    }
+}
+
+#[tokio::test]
+async fn client_that_is_upgraded_before_the_shards_serves_requests() {
+    let (directory, mut hosts, mut uris) = (tempfile::tempdir().unwrap(), Vec::new(), Vec::new());
+    for index in 0..3 {
+        let (key, path) = (NodeKey::generate(), directory.path().join(format!("shard-{index}")));
+        let node = Node::builder().key(key.clone()).listen(([127, 0, 0, 1], 0).into()).start().await.unwrap();
+        let shard = Arc::new(DiskShard::open(&node, &path, ShardOptions::default()).unwrap());
+        uris.push(node.publish("build", &OldShardRef::new(&node, RestrictedShard(shard))).unwrap());
+        hosts.push((node, key, path));
+    }
+    let client = Client::connect(&Node::builder().start().await.unwrap(), &uris, &uris).await.unwrap();
+    let (mut records, mut new_nodes) = (HashMap::<String, Bytes>::new(), Vec::new());
+    for (index, (node, key, path)) in hosts.into_iter().enumerate() {
+        for text in (0..10).map(|text_index| format!("{index} {text_index}")) {
+            assert!(client.find_blobs(&[hash_text(&text)]).await.unwrap().is_empty());
+            client.upload_bytes(hash_text(&text), text.clone().into()).await.unwrap();
+            records.insert(text, Bytes::new());
+        }
+        for (text, record) in &mut records {
+            *record = index.to_string().into();
+            client.write_record(hash_text(text), record.clone()).await.unwrap();
+        }
+        node.shutdown().await;
+        let address = uris[index].addresses()[0].to_string().parse().unwrap();
+        let node = Node::builder().key(key).listen(address).start().await.unwrap();
+        let shard = ShardRef::new(&node, DiskShard::open(&node, &path, ShardOptions::default()).unwrap());
+        assert_eq!(node.publish("build", &shard).unwrap(), uris[index]);
+        new_nodes.push(node);
+        for (text, record) in &records {
+            assert_eq!(client.confirm_blobs(&[hash_text(text)]).await.unwrap().len(), 1);
+            assert_eq!(client.read_record(hash_text(text)).await.unwrap().as_ref(), Some(record));
+        }
+    }
+    wait_for_repair(&uris).await;
+    for digest in records.keys().map(|text| hash_text(text)) {
+        assert!((0..3).filter(|&index| locate_shard_blob(directory.path(), index, digest).exists()).count() >= 2);
+    }
+}
