@@ -120,7 +120,7 @@ impl Store for FileStore {
 }
 
 /// Prints the store's URI or an error, and shuts down when the standard input ends. If the file `grace_period_ms` exists, it also
-/// stops for a successor, and its shutdown is one for a restart. It prints its report.
+/// stops for a successor, and its shutdown, also at SIGTERM, is one for a restart. It prints its report.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "the other tests start it as a process"]
 async fn run_host() {
@@ -146,6 +146,7 @@ async fn run_host() {
         Ok(node) => node,
         Err(error) => return eprintln!("{error}"),
     };
+    let mut termination = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::terminate()).unwrap();
     eprintln!("{}", node.publish("store", &StoreRef::new(&node, store)).unwrap().expose());
     let input = tokio::task::spawn_blocking(|| io::stdin().read(&mut [0]));
     let Some(grace_period) = grace_period.map(|text| Duration::from_millis(text.parse().unwrap())) else {
@@ -154,6 +155,7 @@ async fn run_host() {
     let report = tokio::select! {
         report = node.shutdown_for_successor(grace_period) => report,
         _ = input => node.shutdown_for_restart(grace_period).await,
+        _ = termination.recv() => node.shutdown_for_restart(grace_period).await,
     };
     eprintln!("{report:?}");
     std::process::exit(0);

@@ -17,6 +17,7 @@ mod instances;
 mod restart;
 mod restart_faults;
 mod restart_races;
+mod restart_replays;
 mod restoration;
 mod revocation;
 mod systemd;

@@ -1,4 +1,4 @@
-//! Kills or pauses either process at each message of a takeover, through a proxy on its socket.
+//! Kills, terminates or pauses either process at each message of a takeover, through a proxy on its socket.
 
 use std::io::{IoSlice, Read, Write};
 use std::net::Shutdown;
@@ -150,6 +150,11 @@ async fn kill_the_predecessor_at_each_step() {
 #[tokio::test]
 async fn kill_the_successor_at_each_step() {
     run_every_step(true, Signal::KILL).await;
+}
+
+#[tokio::test]
+async fn terminate_the_predecessor_at_each_step() {
+    run_every_step(false, Signal::TERM).await;
 }
 
 #[tokio::test]

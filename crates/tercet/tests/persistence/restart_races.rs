@@ -20,7 +20,8 @@ struct RecipientNode {
 
 impl RecipientNode {
     async fn start(giver: &Node) -> Self {
-        let (node, (sender, gifts)) = (Node::bind("127.0.0.1:0").await.unwrap(), unbounded_channel());
+        let builder = Node::builder().listen(([127, 0, 0, 1], 0).into()).config(giver.config().clone());
+        let (node, (sender, gifts)) = (builder.start().await.unwrap(), unbounded_channel());
         let uri = node.publish("recipient", &RecipientRef::new(&node, sender)).unwrap();
         Self { reference: giver.connect(&uri).await.unwrap(), node, gifts }
     }
@@ -63,7 +64,13 @@ async fn give_until_ended(giver: Node, counter: CounterRef, key: u64, has_record
 
 async fn restart_during_gifts(has_record: bool) {
     let mut host = Host::start_restartable("", Duration::ZERO).await;
-    let (holders, has_ended) = (join_all((0..8).map(|key| host.open_counter(key))).await, Cell::new(false));
+    let open_counter = async |key| {
+        let paths = if key < 8 { Paths::default() } else { Paths::TcpOnly };
+        let giver = Node::builder().config(Config { paths, ..Config::default() }).start().await.unwrap();
+        let counter = host.connect(&giver).await.open(key).await.unwrap();
+        (giver, counter)
+    };
+    let (holders, has_ended) = (join_all((0..16).map(open_counter)).await, Cell::new(false));
     let loads = holders.into_iter().zip(0..);
     let loads = loads.map(|((giver, counter), key)| give_until_ended(giver, counter, key, has_record, &has_ended));
     let restarts = async {
@@ -158,4 +165,65 @@ async fn grant_keeps_its_methods_and_its_lifetime() {
         assert_matches!(gift.get().await, Err(CallError::NotExecuted(_)));
         assert_eq!(gift.closed().await, ReferenceError::GiftExpired);
     }
+}
+
+#[tokio::test]
+async fn holder_that_shuts_down_during_the_pause_delivers_its_detached_calls_and_its_gift() {
+    let mut host = Host::start_restartable("", Duration::ZERO).await;
+    let (giver, counter) = host.open_counter(1).await;
+    let mut recipient = RecipientNode::start(&giver).await;
+    host.stop_for_restart().await;
+    wait_for_state(&counter, ReferenceState::Restoring).await;
+    (0..3).for_each(|_| counter.add(1).detach().unwrap());
+    recipient.reference.accept(counter).detach().unwrap();
+    let (report, ()) = tokio::join!(giver.shutdown_within(TIMEOUT), host.resume());
+    assert!(report.is_clean(), "{report:?}");
+    assert_eq!(recipient.gifts.recv().await.unwrap().add(1).await, Ok(4));
+}
+
+#[tokio::test]
+async fn calls_and_gifts_behind_an_interrupted_handler_never_run() {
+    let mut host = Host::start_restartable("", Duration::ZERO).await;
+    let [(giver, awaited), (_holder, detached)] = [host.open_counter(1).await, host.open_counter(2).await];
+    let mut recipient = RecipientNode::start(&giver).await;
+    let calls = (awaited.sleep(TIMEOUT), awaited.add(1));
+    let (gift, certificate) =
+        (recipient.give_counter(awaited.clone()).await, awaited.issue_certificate(recipient.node.id()).await);
+    let gift_call = gift.add(10);
+    detached.sleep(TIMEOUT).detach().unwrap();
+    host.take_over().await;
+    assert_matches!((calls.0.await, calls.1.await), (Err(CallError::OutcomeUnknown(_)), Err(_)));
+    gift_call.await.unwrap_err();
+    gift.add(10).await.unwrap_err();
+    recipient.node.redeem::<CounterRef>(certificate.unwrap()).add(10).await.unwrap_err();
+    assert_matches!(detached.add(1).await, Err(CallError::NotExecuted(_)));
+    assert_eq!((awaited.get().await, host.open_counter(2).await.1.get().await), (Ok(0), Ok(0)));
+}
+
+#[tokio::test]
+async fn holder_that_is_paused_across_two_takeovers_continues_and_revokes() {
+    let mut host = Host::start_restartable("", Duration::ZERO).await;
+    let (uri, recipient) = (host.uri.clone(), start_node().await);
+    let (certificate_sender, certificate) = tokio::sync::oneshot::channel();
+    let ((resume_sender, resumption), recipient_id) = (std::sync::mpsc::channel(), recipient.id());
+    let run_holder = async move {
+        let counter = start_node().await.connect::<StoreRef>(&uri).await.unwrap().open(1).await.unwrap();
+        assert_eq!(counter.add(1).await, Ok(1));
+        let (revocable, revoker) = counter.revocable();
+        certificate_sender.send(revocable.issue_certificate(recipient_id).await.unwrap()).unwrap();
+        // This blocks the node's only thread.
+        let () = resumption.recv().unwrap();
+        revoker.revoke().await.unwrap();
+        read_after_restart(&counter).await
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let holder = tokio::task::spawn_blocking(move || runtime.block_on(run_holder));
+    let certificate = certificate.await.unwrap();
+    host.take_over().await;
+    host.take_over().await;
+    let gift: CounterRef = recipient.redeem(certificate);
+    assert_eq!(gift.add(1).await, Ok(2));
+    resume_sender.send(()).unwrap();
+    assert_eq!(holder.await.unwrap(), Ok(2));
+    assert_eq!(gift.closed().await, ReferenceError::Revoked);
 }

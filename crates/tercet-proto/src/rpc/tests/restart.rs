@@ -611,6 +611,18 @@ fn read_the_stored_record_of_release_0_4_0() {
     assert!(record.to_bytes().starts_with(stored));
 }
 
+/// K237.
+#[test]
+#[should_panic(expected = "Draining")]
+fn end_the_drain_of_an_earlier_holder_with_a_cancelled_restart() {
+    let earlier = Config { masked_features: Features::RESTORATION | Features::PLANNED_RESTARTS, ..Config::default() };
+    let (mut cluster, reference) = Cluster::with_configs([earlier, Config::default(), Config::default()]);
+    cluster.endpoints[HOST].prepare_restart();
+    cluster.endpoints[HOST].cancel_restart();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_state(CALLER, reference), ReferenceState::Healthy);
+}
+
 /// K236.
 #[test]
 fn leave_the_references_of_a_restarting_holder_to_expire() {
