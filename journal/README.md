@@ -142,6 +142,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [kernel-links](decisions/testing/kernel-links.md) | The kernel queues the grid's links, with one `tbf` on an `ifb` device for each direction, and a forwarder only adds delays. `gigabytes` then takes 2.3 cores on plain sockets; with delays, only one of six runs kept up with 2.4 GB/s, on shared cores. |
 | [persistent-workloads](decisions/testing/persistent-workloads.md) | A shard appends execution counts and upload offsets to a mapped log, and a resumable artifact is compared byte for byte with its generated content. `crash.toml` passes at a fifth of its size. Off loopback, the kernel's limit on ICMP errors made six times as many calls end unknown, until holders began to withhold calls from a silent host. |
 | [replicas-in-the-grid](decisions/testing/replicas-in-the-grid.md) | The seed chooses every host, so the grid has no use for a `ReplicaSet`. |
+| [restart-independent-test](decisions/testing/restart-independent-test.md) | No case gave a wrong answer or revived a right. Three failed a gift or delayed a restart, and are fixed. K237 remains, and the two long stops of the full-size run were not reproduced. |
 | [restart-models](decisions/testing/restart-models.md) | Six small models replace one large one. They show that a revocation log must not be purged, and an eviction must not be cut off, by the wall clock: tokens need a sequence number of the log. |
 | [restart-simulation](decisions/testing/restart-simulation.md) | Restarts are simulated with whole nodes, and judged by the history checker. The simulator found four defects, none in order or outcomes. Reading the code and directed cases on real processes found four more, among them the two ways to revive a revoked gift. |
 | [simulation](decisions/testing/simulation.md) | The simulator drives the production state machine, with real cryptography. |

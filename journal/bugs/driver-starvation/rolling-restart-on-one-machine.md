@@ -11,6 +11,9 @@ ended. `fleet/outages.toml` passed.
 **Cause.** Unknown. All 400 shards restart within 80 s on the cores that also serve the load, which may starve nodes. At
 a tenth of the size there was no violation. Release 0.2.0 was not run for comparison.
 
+At a quarter of the size on 8 cores, with a restart every 0.4 s, releases 0.3.0 and 0.4.0 each had no violation and failed no unaffected call in 4.5
+million, in one run each. Each failed one job. Since 0.3.0 does not show the defect at that size, this does not show that it is gone.
+
 **Fix.** Not attempted.
 
 **Tests.** None.
