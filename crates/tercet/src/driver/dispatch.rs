@@ -76,7 +76,7 @@ impl Dispatcher {
         let is_driver = matches!(role, Role::Driver(_));
         let may_wait = is_driver && !node.shared().runtime.is_simulated;
         Self {
-            slice: Slice { is_driver, may_wait, ..Slice::default() },
+            slice: Slice::new(is_driver, may_wait),
             node,
             role,
             notifications,
@@ -103,7 +103,7 @@ impl Dispatcher {
         let mut slice_start = self.recent_time.take().unwrap_or_else(|| shared.runtime.now());
         state.endpoint.set_time(slice_start);
         let mut now = slice_start;
-        (self.slice.last_class, self.slice.is_paused) = (None, false);
+        self.slice.restart(now);
         let blocked_count = shared.blocked_driver_count.load(Relaxed);
         let has_thread = blocked_count < MAX_BLOCKED_DRIVERS
             && blocked_count * shared.mailbox.inboxes.len() < MAX_BLOCKED_DRIVERS_PER_NODE;
@@ -180,7 +180,11 @@ impl Dispatcher {
                 callers.record_start(caller, start);
                 (state, now) = start_request(shared, node, request, target, start, &mut self.notifications);
                 state.handlers.overload.record_start(class, caller, now - start);
-                state.handlers.classes.iter_mut().for_each(|own| own.record_handler(class, &self.slice, start, now));
+                state
+                    .handlers
+                    .classes
+                    .iter_mut()
+                    .for_each(|own| own.record_handler(class, &mut self.slice, start, now));
                 self.record_handler_duration(now - start);
             } else if let Some((class, partition_index)) = foreign_call {
                 self.start_foreign_call(class, partition_index);

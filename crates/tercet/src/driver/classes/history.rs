@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tercet_proto::{ClassStatistics, Time};
+use tercet_proto::{ClassStatistics, NodeId, Time};
 
 use crate::driver::dispatch::PARALLEL_HANDLER_DURATION;
 
@@ -10,6 +10,8 @@ use crate::driver::dispatch::PARALLEL_HANDLER_DURATION;
 const MIN_SEQUENTIAL_CALLS: u32 = 8;
 /// A wait for the next call lasts twice the mean gap, and this much longer.
 const WAIT_MARGIN: Duration = Duration::from_micros(20);
+/// A round trip in a data center. The thread idles for a longer gap only if the class's handlers take as long.
+const MAX_IDLE_GAP: Duration = Duration::from_micros(200);
 /// A class is expected to make further calls for this long after its latest one.
 const ACTIVE_PERIOD: Duration = Duration::from_millis(5);
 
@@ -24,6 +26,7 @@ pub(super) struct ClassHistory {
     mean_gap: Duration,
     sequential_count: u32,
     running_count: u32,
+    pub last_caller: Option<NodeId>,
 }
 
 impl ClassHistory {
@@ -31,7 +34,8 @@ impl ClassHistory {
         self.queue_time += now - arrived_at;
         if arrived_at > self.ended_at && self.running_count == 0 {
             // The limit keeps one pause of the caller from ending the waits.
-            add_sample(&mut self.mean_gap, (arrived_at - self.ended_at).min(4 * self.mean_duration));
+            let gap = (arrived_at - self.ended_at).min(self.compute_max_wait());
+            add_sample(&mut self.mean_gap, gap);
             self.sequential_count = self.sequential_count.saturating_add(1);
         } else {
             self.sequential_count = 0;
@@ -64,14 +68,20 @@ impl ClassHistory {
         self.call_count > 0 && now < self.ended_at + ACTIVE_PERIOD
     }
 
-    /// Whether to leave the thread idle until the class's next call, in place of starting a handler that takes `delay`.
+    /// Returns the time from the start of a call to that of the next one, if it has to wait for its caller.
+    pub fn compute_period(&self) -> Duration {
+        self.mean_duration + self.mean_gap
+    }
+
+    /// Whether to leave the thread idle until the class's next call, in place of starting a call that takes `delay`.
     ///
     /// A handler cannot be preempted, so a caller that awaits each result would otherwise get every other call at most,
-    /// whatever its weight. The thread idles for no longer than the class's handlers run.
+    /// whatever its weight. A much shorter call than the gap delays it little, and one that ends within the gap not at all.
     pub fn is_worth_waiting(&self, delay: Duration, now: Time) -> bool {
         self.sequential_count >= MIN_SEQUENTIAL_CALLS
-            && self.mean_gap < self.mean_duration.min(delay)
-            && now < self.ended_at + 2 * self.mean_gap + WAIT_MARGIN
+            && self.mean_gap < self.mean_duration.max(MAX_IDLE_GAP)
+            && self.mean_gap.saturating_sub(now - self.ended_at).max(self.mean_gap / 3) < delay
+            && now < self.ended_at + self.compute_max_wait()
     }
 
     pub fn add_statistics(&self, statistics: &mut ClassStatistics) {
@@ -79,9 +89,13 @@ impl ClassHistory {
         statistics.handler_us += self.handler_time.as_micros() as u64;
         statistics.queue_us += self.queue_time.as_micros() as u64;
     }
+
+    fn compute_max_wait(&self) -> Duration {
+        2 * self.mean_gap + WAIT_MARGIN
+    }
 }
 
-fn add_sample(mean: &mut Duration, sample: Duration) {
+pub(super) fn add_sample(mean: &mut Duration, sample: Duration) {
     *mean = (7 * *mean + sample) / 8;
 }
 
@@ -93,14 +107,19 @@ mod tests {
 
     /// Runs 100 calls. Call `index` arrives `compute_gap_us(index)` after the end of the previous one.
     fn is_worth_waiting(compute_gap_us: impl Fn(u64) -> u64, delay: Duration, elapsed_us: u64) -> bool {
+        let (history, now) = run_calls(compute_gap_us, DURATION);
+        history.is_worth_waiting(delay, now + Duration::from_micros(elapsed_us))
+    }
+
+    fn run_calls(compute_gap_us: impl Fn(u64) -> u64, duration: Duration) -> (ClassHistory, Time) {
         let (mut history, mut now) = (ClassHistory::default(), Time::ZERO);
         for index in 0..100 {
             now = now + Duration::from_micros(compute_gap_us(index));
             history.record_start(now, now);
-            now = now + DURATION;
-            history.record_end(DURATION, now);
+            now = now + duration;
+            history.record_end(duration, now);
         }
-        history.is_worth_waiting(delay, now + Duration::from_micros(elapsed_us))
+        (history, now)
     }
 
     #[test]
@@ -110,5 +129,21 @@ mod tests {
         assert!(!is_worth_waiting(|_| 600, 10 * DURATION, 0), "the thread would mostly idle");
         assert!(!is_worth_waiting(|_| 50, DURATION / 20, 0), "the other handler fits the gap");
         assert!(!is_worth_waiting(|index| index % 5 * 50, DURATION, 0), "the calls do not depend on their results");
+    }
+
+    #[test]
+    fn wait_for_a_sequential_caller_whose_handlers_are_shorter_than_its_gaps() {
+        for (gap_us, delay_us, elapsed_us, expected) in [
+            (15, 10, 7, true),
+            (15, 500, 0, true),
+            (150, 100, 0, false),
+            (150, 100, 100, true),
+            (150, 10, 149, false),
+            (300, 500, 0, false),
+        ] {
+            let (history, now) = run_calls(|_| gap_us, Duration::from_micros(1));
+            let (delay, now) = (Duration::from_micros(delay_us), now + Duration::from_micros(elapsed_us));
+            assert_eq!(history.is_worth_waiting(delay, now), expected, "gap_us={gap_us}, delay_us={delay_us}");
+        }
     }
 }

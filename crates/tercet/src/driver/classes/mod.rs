@@ -1,6 +1,7 @@
 //! Shares a partition's threads among traffic classes by weight (`journal/decisions/scheduling/traffic-classes.md`).
 //!
-//! Each call is charged the time for which its handler runs before it first waits. The endpoint orders the calls within a class.
+//! Each call is charged the time for which its handler runs before it first waits, and each caller of a time slice the time for its
+//! packets. The endpoint orders the calls within a class.
 
 mod history;
 mod node_load;
@@ -10,16 +11,20 @@ use std::time::Duration;
 
 use tercet_proto::{ClassId, ClassSet, ClassTable, Endpoint, MAX_CLASSES, Request, Statistics, Time, WeightedShares};
 
-use self::history::ClassHistory;
+use self::history::{ClassHistory, add_sample};
 pub(crate) use self::node_load::NodeLoad;
 use super::request::BLOCKING_THRESHOLD;
 
 /// A class keeps the share that it has left unused while the lightest one has run for this long.
 const MAX_CREDIT: Duration = Duration::from_millis(1);
-/// What a call costs outside its handler.
-const CALL_OVERHEAD: Duration = Duration::from_micros(2);
-/// While a heavier class may have calls in the socket, a time slice takes only this long.
+/// What a call costs outside its handler and its packets.
+const CALL_OVERHEAD: Duration = Duration::from_nanos(500);
+/// A driver that takes longer for each caller between two time slices has slept, or has run other tasks.
+const MAX_PACKET_COST: Duration = Duration::from_micros(25);
+/// While a heavier class may have calls in the socket, a time slice and its packets take only this long, and only this fraction of
+/// that class's period.
 const SHORT_TIME_SLICE: Duration = Duration::from_micros(50);
+const PERIOD_DIVISOR: u32 = 4;
 /// The interval at which a partition exchanges its active classes with the others.
 const SYNC_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -50,13 +55,40 @@ pub(super) struct Slice {
     pub start: Time,
     /// The least duration of the slice.
     pub input_duration: Duration,
-    pub last_class: Option<ClassId>,
+    last_class: Option<ClassId>,
+    /// The classes that have started calls, and how often their callers have changed.
+    classes: ClassSet,
+    caller_count: u32,
+    /// The end of the latest handler.
+    end: Time,
+    /// The mean time to receive a caller's packet and to send its reply.
+    packet_cost: Duration,
     /// Set in place of a request: the dispatcher must start a call of this class in this partition.
     pub foreign_call: Option<(ClassId, usize)>,
     /// Set if calls wait, but the socket must be served first.
     pub is_paused: bool,
     /// A copy of the scheduler's field.
     pub is_mixed: bool,
+}
+
+impl Slice {
+    pub fn new(is_driver: bool, may_wait: bool) -> Self {
+        Self { is_driver, may_wait, ..Self::default() }
+    }
+
+    /// Starts the next slice. The time since the previous one was spent on the packets of that one's callers.
+    #[inline]
+    pub fn restart(&mut self, now: Time) {
+        if self.is_driver && self.caller_count > 0 {
+            add_sample(&mut self.packet_cost, ((now - self.end) / self.caller_count).min(MAX_PACKET_COST));
+        }
+        (self.last_class, self.classes, self.caller_count, self.is_paused) = Default::default();
+    }
+
+    /// Returns when the driver would be free if the slice ended `now`.
+    fn predict_end(&self, now: Time) -> Time {
+        now + self.caller_count * self.packet_cost
+    }
 }
 
 impl ClassScheduler {
@@ -77,7 +109,12 @@ impl ClassScheduler {
                 None => self.select_class(ready, slice, now)?,
             };
             if let Some(request) = endpoint.poll_class_request(class) {
-                self.histories[class.get_index()].record_start(request.arrived_at, now);
+                let history = &mut self.histories[class.get_index()];
+                history.record_start(request.arrived_at, now);
+                if slice.classes.insert(class) | (history.last_caller.replace(request.caller) != Some(request.caller)) {
+                    slice.caller_count += 1;
+                    self.charge_time(class, slice.packet_cost);
+                }
                 slice.last_class = Some(class);
                 return Some(request);
             }
@@ -85,7 +122,8 @@ impl ClassScheduler {
     }
 
     /// Records the first poll of a handler of this partition.
-    pub(super) fn record_handler(&mut self, class: ClassId, slice: &Slice, start: Time, end: Time) {
+    pub(super) fn record_handler(&mut self, class: ClassId, slice: &mut Slice, start: Time, end: Time) {
+        slice.end = end;
         self.histories[class.get_index()].record_end(end - start, end);
         if slice.only_class.is_none() {
             self.charge_time(class, end - start + CALL_OVERHEAD);
@@ -121,11 +159,11 @@ impl ClassScheduler {
         let contenders = if slice.is_driver { ready | self.list_foreign_classes() } else { ready };
         let class = self.shares.select_class(contenders)?;
         let awaited =
-            (self.is_mixed && slice.may_wait).then(|| self.find_awaited_class(contenders, class, now)).flatten();
+            (self.is_mixed && slice.may_wait).then(|| self.find_awaited_class(contenders, class, slice, now)).flatten();
         self.shares.record_contenders(contenders | awaited.into_iter().collect(), MAX_CREDIT.as_secs_f64());
         let class = self.shares.select_class(contenders)?;
         if let Some(awaited) = awaited.filter(|&own| self.shares.select_class(contenders | own.into()) == Some(own)) {
-            (self.wait, slice.is_paused) = (Some((awaited, now)), true);
+            (self.wait, slice.is_paused) = (Some((awaited, slice.predict_end(now))), true);
         } else if self.is_mixed && self.ends_slice(ready, class, slice, now) {
             slice.is_paused = true;
         } else if ready.contains(class) {
@@ -139,9 +177,10 @@ impl ClassScheduler {
     }
 
     /// Returns a heavier class whose caller is about to make its next call, which a call of `next` would delay.
-    fn find_awaited_class(&self, contenders: ClassSet, next: ClassId, now: Time) -> Option<ClassId> {
+    fn find_awaited_class(&self, contenders: ClassSet, next: ClassId, slice: &Slice, now: Time) -> Option<ClassId> {
         // Only the calls of other partitions have no history here, and those are slow.
-        let delay = self.histories[next.get_index()].get_mean_duration().unwrap_or(Duration::MAX);
+        let duration = self.histories[next.get_index()].get_mean_duration();
+        let delay = duration.map_or(Duration::MAX, |duration| duration + slice.packet_cost);
         let mut heavier_classes = self.list_heavier_classes(next).filter(|&class| !contenders.contains(class));
         heavier_classes.find(|class| self.histories[class.get_index()].is_worth_waiting(delay, now))
     }
@@ -152,10 +191,12 @@ impl ClassScheduler {
         if self.shares.get_weight(last) > self.shares.get_weight(next) {
             return !ready.contains(last) || !ready.contains(next) || self.histories[next.get_index()].is_slow();
         }
-        let is_expected = |class: ClassId| !ready.contains(class) && self.histories[class.get_index()].is_active(now);
-        slice.is_driver
-            && now >= slice.start + SHORT_TIME_SLICE.max(slice.input_duration)
-            && self.list_heavier_classes(next).any(is_expected)
+        let is_due = |class: ClassId| {
+            let history = &self.histories[class.get_index()];
+            let duration = SHORT_TIME_SLICE.min(history.compute_period() / PERIOD_DIVISOR).max(slice.input_duration);
+            !ready.contains(class) && history.is_active(now) && slice.predict_end(now) >= slice.start + duration
+        };
+        slice.is_driver && self.list_heavier_classes(next).any(is_due)
     }
 
     fn list_heavier_classes(&self, class: ClassId) -> impl Iterator<Item = ClassId> {
