@@ -6,6 +6,8 @@
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
+use super::paced_grants::MAX_PACED_GRANT_BYTES;
+use super::pacer::PacerStatus;
 use crate::Time;
 use crate::timers::TIMER_GRANULARITY;
 use crate::traffic_class::{ClassId, ClassSet, ClassTable, MAX_CLASSES, WeightedShares};
@@ -19,6 +21,8 @@ const MAX_LEAD: Duration = Duration::from_millis(1);
 const DEMAND_LIFETIME: Duration = Duration::from_millis(5);
 /// The interval at which the transfers of a class are reported to the node.
 const REPORT_INTERVAL: Duration = Duration::from_millis(10);
+/// A class with a backlog has no request, but competes for the link. The lifetime exceeds TCP's shortest timeout.
+const BACKLOG_LIFETIME: Duration = Duration::from_millis(250);
 
 pub(super) struct ClassShare {
     shares: WeightedShares,
@@ -31,6 +35,7 @@ pub(super) struct ClassShare {
     /// Until then, the link belongs to the classes of other partitions.
     pub deferred_until: Time,
     reported_at: [Option<Time>; MAX_CLASSES],
+    backlog_reported_at: [Time; MAX_CLASSES],
     /// The heaviest class that has recently had a grant, and the end of that grant.
     heaviest_grant: (ClassId, Time),
 }
@@ -43,6 +48,10 @@ struct NodeDemand {
     mixed_until: Time,
     /// The classes that have ever waited.
     classes: ClassSet,
+    /// The heaviest class with a backlog, and until when that counts.
+    backlog: (ClassId, Time),
+    /// When the latest grant of each lighter class would end if it had only its own share of the rate.
+    share_ends: [Time; MAX_CLASSES],
 }
 
 #[derive(Clone, Copy, Default)]
@@ -75,8 +84,33 @@ impl ClassShare {
         is_due
     }
 
-    /// Announces the classes that wait in this partition. Returns false if another partition's are further behind.
-    pub fn request_turn(&mut self, now: Time, classes: ClassSet, rate: f64) -> bool {
+    /// Records a delivery of a flow of `class` that still has `in_flight_bytes`.
+    pub fn record_delivery(&mut self, now: Time, class: ClassId, in_flight_bytes: usize) {
+        let reported_at = &mut self.backlog_reported_at[class.get_index()];
+        if in_flight_bytes > MAX_PACED_GRANT_BYTES && now >= *reported_at + REPORT_INTERVAL {
+            *reported_at = now;
+            let backlog = &mut self.node.lock().unwrap_or_else(PoisonError::into_inner).backlog;
+            if now >= backlog.1 || self.shares.get_weight(class) >= self.shares.get_weight(backlog.0) {
+                *backlog = (class, now + BACKLOG_LIFETIME);
+            }
+        }
+    }
+
+    /// Records a grant of `byte_count` bytes, which compete with the backlog of a heavier class.
+    pub fn pace_grant(&mut self, now: Time, class: ClassId, byte_count: usize, rate: f64) {
+        let node = &mut *self.node.lock().unwrap_or_else(PoisonError::into_inner);
+        let [weight, backlog_weight] = [class, node.backlog.0].map(|class| self.shares.get_weight(class));
+        if now < node.backlog.1 && weight < backlog_weight {
+            let duration = Duration::from_secs_f64(byte_count as f64 / rate * (weight + backlog_weight) / weight);
+            let end = &mut node.share_ends[class.get_index()];
+            *end = (*end).clamp(now.saturating_sub(TIMER_GRANULARITY), now) + duration;
+        }
+    }
+
+    /// Announces the classes that wait in this partition. Returns false if another partition's are further behind, or if they
+    /// would take the share of a class whose bytes wait for the link.
+    pub fn request_turn(&mut self, now: Time, classes: ClassSet, status: &PacerStatus) -> bool {
+        let rate = status.rate;
         let node = &mut *self.node.lock().unwrap_or_else(PoisonError::into_inner);
         let partition_count = node.partitions.len().max(self.partition_index + 1);
         node.partitions.resize(partition_count, Demand::default());
@@ -116,7 +150,12 @@ impl ClassShare {
         }
         node.clock = node.clock.max(min_time.min(demand.virtual_time));
         node.partitions[self.partition_index] = demand;
-        let has_turn = virtual_time <= min_time + virtual_rate * MAX_LEAD.as_secs_f64();
+        // While the rate exceeds the link's, every grant becomes a backlog, and TCP would divide the link by connection.
+        let is_borrowing =
+            now < node.backlog.1.min(node.share_ends[class.get_index()]) && !classes.contains(node.backlog.0);
+        let is_link_full = status.has_long_queue && !status.is_fallback;
+        let has_turn =
+            virtual_time <= min_time + virtual_rate * MAX_LEAD.as_secs_f64() && !(is_borrowing && is_link_full);
         self.deferred_until = if has_turn { Time::ZERO } else { now + TIMER_GRANULARITY };
         has_turn
     }
@@ -165,11 +204,40 @@ impl ClassShare {
             rival_time,
             deferred_until,
             reported_at,
+            backlog_reported_at: Default::default(),
             heaviest_grant,
         }
     }
 
     fn count_partitions(&self, class: ClassId) -> f64 {
         self.partition_counts[class.get_index()].max(1).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::traffic_class::tests::{BATCH, INTERACTIVE, create_table};
+
+    /// Returns in how many of 180 milliseconds the batch class gets the link, while `class` has `in_flight_bytes` and no request.
+    fn count_batch_turns(class: ClassId, in_flight_bytes: usize, has_long_queue: bool) -> usize {
+        let mut reporter = ClassShare::new(&create_table(8));
+        let (mut share, status) =
+            (reporter.create_partition(1), PacerStatus { rate: 1e8, has_long_queue, ..PacerStatus::default() });
+        let take_turn = |&millisecond: &u64| {
+            let now = Time::ZERO + Duration::from_millis(millisecond);
+            reporter.record_delivery(now, class, in_flight_bytes);
+            let has_turn = share.request_turn(now, BATCH.into(), &status);
+            has_turn.then(|| share.pace_grant(now, BATCH, 100_000, status.rate)).is_some()
+        };
+        (1000..1180).filter(take_turn).count()
+    }
+
+    #[test]
+    fn keep_the_share_of_a_heavier_class_whose_backlog_waits_for_the_link() {
+        assert!((20..=21).contains(&count_batch_turns(INTERACTIVE, 1 << 20, true)));
+        assert_eq!(count_batch_turns(INTERACTIVE, 1 << 20, false), 180, "the backlog waits for a slow peer");
+        assert_eq!(count_batch_turns(INTERACTIVE, 1 << 10, true), 180);
+        assert_eq!(count_batch_turns(BATCH, 1 << 20, true), 180);
     }
 }

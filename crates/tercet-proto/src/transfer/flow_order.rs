@@ -67,10 +67,10 @@ impl FlowOrder {
         self.class_share.as_ref().map_or(candidates.first(), |share| share.select_class(candidates))
     }
 
-    /// Precedes each grant. Returns false if the link is due to a class of another partition.
-    pub fn request_turn(&mut self, now: Time, flows: &Flows, rate: f64) -> bool {
+    /// Precedes each grant. Returns false if the link is due to a class that does not wait here.
+    pub fn request_turn(&mut self, now: Time, flows: &Flows, status: &PacerStatus) -> bool {
         let contenders = self.list_contenders(flows);
-        self.class_share.as_mut().is_none_or(|share| share.request_turn(now, contenders, rate))
+        self.class_share.as_mut().is_none_or(|share| share.request_turn(now, contenders, status))
     }
 
     /// Returns when to request a turn again.

@@ -86,6 +86,7 @@ pub(super) struct PacerStatus {
     /// Whether long transfers on connections get paced grants.
     pub allows_pacing: bool,
     pub has_queue: bool,
+    pub has_long_queue: bool,
     /// The partitions that have one.
     pub paced_count: u32,
 }
@@ -140,6 +141,7 @@ impl Pacer {
             allows_pacing: self.pacing_gate.is_open && self.count_bytes(GRANT_DURATION) < MAX_PACED_GRANT_BYTES,
             paced_count,
             has_queue: self.controller.has_queue(),
+            has_long_queue: self.controller.has_long_queue(),
         }
     }
 

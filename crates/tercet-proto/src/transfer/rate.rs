@@ -164,6 +164,11 @@ impl RateController {
         self.delays.0 >= MIN_QUEUE_DEPTH.mul_f64(EMPTY_SHARE)
     }
 
+    /// Whether the link's queue stays above its target, whoever's bytes it holds.
+    pub fn has_long_queue(&self) -> bool {
+        self.standing_delay_seconds > self.compute_base_target()
+    }
+
     pub fn find_base_round_trip(&self) -> Duration {
         self.delays.1.saturating_sub(self.delays.0)
     }
@@ -209,7 +214,7 @@ impl RateController {
         let used_rounds = if self.usage > 0.5 && is_answered { rounds } else { 0.0 };
         let loss_factor = REFERENCE_LOSS_RATE / (REFERENCE_LOSS_RATE + self.loss_rate);
 
-        let base_target = (self.queue_depth / 9 + (round_trip - delay) / 10).as_secs_f64();
+        let base_target = self.compute_base_target();
         let target = loss_factor * (base_target + FOREIGN_SHARE * self.foreign_delay.seconds);
         let own_delay = delay.as_secs_f64() - self.foreign_delay.seconds;
         let loss_penalty = (LOSS_PENALTY * self.loss_rate.powi(2)).min(MAX_LOSS_PENALTY);
@@ -253,6 +258,11 @@ impl RateController {
         };
         self.fallback.add_period(period, round_trip, self.peak_round_trip);
         self.set_gain(gain);
+    }
+
+    /// Returns the seconds of queueing delay to keep on a link without losses or other traffic.
+    fn compute_base_target(&self) -> f64 {
+        (self.queue_depth / 9 + self.find_base_round_trip() / 10).as_secs_f64()
     }
 
     /// Keeps the rate within the fallback's bounds, and within the configured rate.

@@ -257,6 +257,9 @@ impl TransferScheduler {
             self.observations.late_bytes += if flow.as_deref().is_some_and(Flow::is_late) { byte_count } else { 0 };
         }
         let Some(flow) = flow else { return };
+        if let Some(share) = &mut self.queue.class_share {
+            share.record_delivery(now, flow.last_grant.class, flow.in_flight_bytes);
+        }
         if flow.record_delivery(now, byte_count) && !self.is_cpu_bound() {
             self.update_pacer(now, |pacer| pacer.pacing_gate.record_stall(now));
         }
@@ -428,7 +431,7 @@ impl TransferScheduler {
             self.update_pacer(now, |_| ());
         }
         self.find_grant_time().filter(|&time| time <= now)?;
-        self.queue.request_turn(now, &self.flows, self.status.rate).then_some(())?;
+        self.queue.request_turn(now, &self.flows, &self.status).then_some(())?;
         let (Priority { class, .. }, first) = self.queue.find_first(&self.flows)?;
         let mut reservation = None;
         if !self.flows[&first].is_paceable(&self.status) {
@@ -460,6 +463,7 @@ impl TransferScheduler {
         });
         let end = paced.map_or(now + Duration::from_secs_f64(byte_count as f64 / self.status.rate), |grant| grant.end);
         self.queue.record_grant(class, byte_count, is_by_age, end);
+        self.queue.class_share.iter_mut().for_each(|share| share.pace_grant(now, class, allowance, self.status.rate));
         self.refund_bytes(now, key, byte_count - allowance);
         Some(key)
     }
