@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::{join_all, try_join_all};
 use tercet::{
-    AdministrationRef, CallError, Config, Node, NodeKey, Reference, Remote, TimingPhase, TimingTotals, Uri, Value,
+    AdministrationRef, CallError, Config, Node, NodeId, NodeKey, Reference, ReferenceError, Remote, TimingPhase,
+    TimingTotals, Uri, Value,
 };
-use tercet_upgrade::{Action, LogRef, LogServer, PeerRef, Scenario};
+use tercet_upgrade::{Action, LogRef, LogServer, PeerRef, PeerServer, Scenario};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
@@ -226,5 +227,57 @@ async fn no_release_ignores_an_argument_that_must_be_understood() -> Result<()> 
         ensure!(is_refused, "{release:?} answered {outcome:?}");
         ensure!(peer.call_dynamic("count_logs", arguments()).await? == Value::from(0), "{release:?} has logs");
     }
+    Ok(())
+}
+
+/// The host trusts only `givers`, and has the classes `interactive` and `batch`.
+async fn start_class_host(givers: Vec<NodeId>) -> Result<(Node, PeerRef)> {
+    let builder = Node::builder().config(Config::from_toml("traffic_classes = { interactive = 8, batch = 1 }")?);
+    let builder =
+        builder.introduction_filter(move |own| givers.iter().any(|&id| own.peer == id || own.giver == Some(id)));
+    let host = builder.listen(([127, 0, 0, 1], 0).into()).start().await?;
+    let peer = PeerRef::new(&host, PeerServer::default());
+    Ok((host, peer))
+}
+
+fn list_used_classes(host: &Node) -> Vec<String> {
+    host.statistics().classes.iter().filter(|(_, own)| own.calls_handled > 0).map(|(name, _)| name.clone()).collect()
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release; run scripts/check-upgrade"]
+async fn giver_of_the_previous_release_introduces_its_recipients_in_its_own_class() -> Result<()> {
+    let [giver, recipient, _] = Process::start_triple([Release::Previous; 3], 210).await?;
+    let (host, peer) = start_class_host(vec![giver.uri.node_id()]).await?;
+    let uri = host.publish("peer", &peer.select_class("batch").allow_classes(["interactive"]))?;
+    run_scenarios(&Node::builder().start().await?, &[giver.uri.clone(), recipient.uri.clone(), uri], &Scenario::ALL)
+        .await?;
+    assert_eq!(list_used_classes(&host), ["batch"]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release; run scripts/check-upgrade"]
+async fn recipient_of_the_previous_release_passes_its_class_on_only_as_a_trusted_giver() -> Result<()> {
+    let (processes, node) = (Process::start_triple([Release::Previous; 3], 211).await?, Node::builder().start().await?);
+    let peers = try_join_all(processes.iter().map(|process| node.connect::<PeerRef>(&process.uri))).await?;
+    for is_trusted in [false, true] {
+        let givers = std::iter::once(node.id()).chain(is_trusted.then(|| processes[0].uri.node_id()));
+        let (host, _) = start_class_host(givers.collect()).await?;
+        let uri = host
+            .publish("log", &LogRef::new(&host, LogServer::new(Default::default())).allow_classes(["interactive"]))?;
+        let log = node.connect::<LogRef>(&uri).await?.select_class("interactive");
+        let outcome = peers[0].receive(Action::PassOn { entry: 0, next: peers[1].clone() }, vec![log]).await?;
+        assert_eq!(
+            (outcome.is_ok(), host.statistics().counters.peers_refused == 0),
+            (is_trusted, is_trusted),
+            "{outcome:?}"
+        );
+        ensure!(!is_trusted || list_used_classes(&host) == ["interactive"], "{:?}", list_used_classes(&host));
+    }
+
+    let promise = peers[2].create_log().pipeline();
+    let error = peers[0].receive(Action::Append(0), vec![promise.select_class("batch")]).await?.unwrap_err();
+    ensure!(error.contains(&ReferenceError::ClassesUnsupported("batch".into()).to_string()), "{error}");
     Ok(())
 }

@@ -271,7 +271,7 @@ pub trait Remote: Clone + Send + Sync + 'static {
     /// ```
     #[doc = include_str!("../tests/doctest-prelude.txt")]
     /// let config = Config::from_toml("traffic_classes = { interactive = 8 }")?;
-    /// let host = Node::builder().config(config).listen("127.0.0.1:0").start().await?;
+    /// let host = Node::builder().config(config).listen("127.0.0.1:0".parse()?).start().await?;
     /// let object = CounterRef::new(&host, AtomicU64::new(0));
     /// let uri = host.publish("counter", &object.allow_classes(["interactive"]))?;
     ///

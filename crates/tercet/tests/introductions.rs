@@ -4,13 +4,25 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
-use tercet::{Config, Introduction, Node, NodeBuilder, NodeId, NodeKey, ReferenceError, Remote, SessionError};
+use tercet::{Config, Context, Introduction, Node, NodeBuilder, NodeId, NodeKey, ReferenceError, Remote, SessionError};
 use tokio::sync::mpsc;
 
 #[tercet::interface]
 trait Output {
     async fn get_size(&self) -> u64 {
         7
+    }
+
+    async fn get_class(&self, context: Context) -> String {
+        context.traffic_class().to_owned()
+    }
+
+    async fn create_copy(&self, context: Context) -> OutputRef {
+        OutputRef::new(context.node(), ())
+    }
+
+    async fn return_output(&self, output: OutputRef) -> OutputRef {
+        output
     }
 }
 
@@ -19,11 +31,16 @@ impl Output for () {}
 #[tercet::interface]
 trait Worker {
     async fn accept(&self, output: OutputRef);
+    async fn accept_all(&self, outputs: Vec<OutputRef>);
 }
 
 impl Worker for mpsc::UnboundedSender<OutputRef> {
     async fn accept(&self, output: OutputRef) {
         _ = self.send(output);
+    }
+
+    async fn accept_all(&self, outputs: Vec<OutputRef>) {
+        outputs.into_iter().for_each(|output| _ = self.send(output));
     }
 }
 
@@ -114,5 +131,110 @@ async fn restoration_keeps_the_giver_on_both_sides() -> Result<()> {
     shard.shutdown().await;
     let _successor = trust_giver(create_shard(uri.addresses()[0].to_string().parse()?), scheduler.id()).start().await?;
     assert_eq!(gift.get_size().await?, 7);
+    Ok(())
+}
+
+/// Each gift opens a new session, in any partition.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn every_kind_of_gift_introduces_its_recipient_and_its_host() -> Result<()> {
+    let scheduler = create_builder().start().await?;
+    let shard = trust_giver(create_builder(), scheduler.id()).start().await?;
+    let output = connect_output(&scheduler, &shard).await?;
+    for index in 0..15 {
+        let worker = trust_giver(create_builder(), scheduler.id()).start().await?;
+        let gift = match index % 5 {
+            0 => output.create_copy().pipeline(),
+            1 => output.create_copy().pipeline().lazy(),
+            2 => output.create_copy().await?.revocable().0,
+            3 => scheduler.redeem(output.issue_certificate(scheduler.id()).await?),
+            _ => scheduler.connect::<OutputRef>(&shard.publish("again", &OutputRef::new(&shard, ()))?).await?.lazy(),
+        };
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let uri = worker.publish("worker", &WorkerRef::new(&worker, sender))?;
+        scheduler.connect::<WorkerRef>(&uri).await?.accept_all(vec![gift, output.clone(), output.lazy()]).await?;
+        for _ in 0..3 {
+            assert_eq!(receiver.recv().await.unwrap().get_size().await, Ok(7), "index={index}");
+        }
+    }
+    assert_eq!(shard.statistics().counters.peers_refused, 0);
+    Ok(())
+}
+
+/// The worker's own services get its references as gifts, which no trusted giver has made.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn admitted_worker_passes_its_gift_to_itself() -> Result<()> {
+    let scheduler = create_builder().start().await?;
+    let shard = trust_giver(create_builder(), scheduler.id()).start().await?;
+    let output = connect_output(&scheduler, &shard).await?;
+    for index in 0..16 {
+        let worker = trust_giver(create_builder(), scheduler.id()).start().await?;
+        let (gift, (sender, mut receiver)) =
+            (give_output(&scheduler, output.clone(), &worker).await?, mpsc::unbounded_channel());
+        WorkerRef::new(&worker, sender).accept(gift.clone()).await?;
+        assert_eq!(receiver.recv().await.unwrap().get_size().await, Ok(7), "index={index}");
+        assert_eq!(gift.return_output(gift.clone()).await?.get_size().await, Ok(7), "index={index}");
+    }
+    Ok(())
+}
+
+/// The refusal of the first handshake must not fail a gift that arrives during it.
+#[tokio::test]
+async fn trusted_gift_succeeds_beside_an_untrusted_one() -> Result<()> {
+    let (scheduler, stranger) = (Node::builder().start().await?, create_builder().start().await?);
+    let shard = trust_giver(create_builder(), scheduler.id()).start().await?;
+    let output = connect_output(&scheduler, &shard).await?;
+    let untrusted_output = give_output(&scheduler, output.clone(), &stranger).await?;
+    for is_lazy in [false, true] {
+        let worker = create_builder().start().await?;
+        let (untrusted, trusted) = match is_lazy {
+            true => (
+                give_output(&stranger, untrusted_output.lazy(), &worker).await?,
+                give_output(&scheduler, output.lazy(), &worker).await?,
+            ),
+            false => {
+                let certificates = (
+                    untrusted_output.issue_certificate(worker.id()).await?,
+                    output.issue_certificate(worker.id()).await?,
+                );
+                (worker.redeem(certificates.0), worker.redeem(certificates.1))
+            }
+        };
+        let (_refused, accepted) = (untrusted.get_size(), trusted.get_size());
+        assert_eq!(accepted.await, Ok(7), "is_lazy={is_lazy}");
+    }
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn successors_admit_the_holders_and_the_unredeemed_gifts_of_a_trusted_giver() -> Result<()> {
+    let (directory, key, scheduler) = (tempfile::tempdir()?, NodeKey::generate(), Node::builder().start().await?);
+    let start_shard = async |address| {
+        let builder = Node::builder().listen(address).key(key.clone()).state_directory(directory.path());
+        let builder = builder.config(Config::from_toml("traffic_classes = { interactive = 8 }")?);
+        let builder =
+            builder.object_loader(|node, _| async move { std::io::Result::Ok(Some(OutputRef::new(&node, ()))) });
+        anyhow::Ok(trust_giver(builder, scheduler.id()).start().await?)
+    };
+    let start_worker = || trust_giver(create_builder(), scheduler.id()).start();
+    let mut shard = start_shard(([127, 78, 0, 2], 0).into()).await?;
+    let output = shard.host_persistent(1.into(), OutputRef::new(&shard, ()))?;
+    let uri = shard.publish("output", &output.allow_classes(["interactive"]))?;
+    let (output, worker) =
+        (scheduler.connect::<OutputRef>(&uri).await?.select_class("interactive"), start_worker().await?);
+    let gift = give_output(&scheduler, output.clone(), &worker).await?;
+    assert_eq!(gift.get_class().await?, "interactive");
+    for _ in 0..3 {
+        let (late_worker, stranger) = (start_worker().await?, create_builder().start().await?);
+        let late_gift = give_output(&scheduler, output.lazy(), &late_worker).await?;
+        let untrusted_gift = gift.issue_certificate(stranger.id()).await?;
+        let successor = start_shard(uri.addresses()[0].to_string().parse()?);
+        shard = tokio::join!(successor, async move { shard.shutdown_for_successor(Duration::ZERO).await }).0?;
+        assert_eq!(gift.get_class().await?, "interactive");
+        assert_eq!(late_gift.get_class().await?, "interactive");
+        assert_eq!(output.get_class().await?, "default");
+        let result = stranger.redeem::<OutputRef>(untrusted_gift).ready().await;
+        assert!(matches!(result, Err(ReferenceError::Session(SessionError::PeerRefused(_)))), "{result:?}");
+    }
     Ok(())
 }

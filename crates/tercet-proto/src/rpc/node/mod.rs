@@ -1,5 +1,6 @@
 //! What the partitions of a node share. Calls and replies touch none of it.
 
+mod givers;
 mod inheritance;
 mod issuers;
 mod objects;
@@ -33,6 +34,7 @@ pub(super) struct NodeState {
     pub classes: ClassTable,
     pub objects: Objects,
     issuers: issuers::Issuers,
+    pub givers: givers::Givers,
     pub inheritance: inheritance::Inheritance,
     pub publications: Publications,
     /// Present if the node has a state directory.
@@ -55,6 +57,7 @@ impl NodeState {
             classes,
             objects,
             issuers,
+            givers: Default::default(),
             inheritance: Default::default(),
             publications,
             stored_state,
@@ -128,7 +131,7 @@ impl NodeState {
                     result => result.map(|(issuer, key)| (issuer.node_id, key)).ok()?,
                 };
                 let is_expired = claims.expiry() <= now;
-                let giver = (!is_expired).then_some(giver);
+                let giver = (!is_expired).then(|| self.givers.find_introducer(initiator, giver, initiator));
                 Authorization {
                     key,
                     class: claims.issuer.0,

@@ -234,8 +234,9 @@ fn start_session(partition: &mut Partition, id: ReferenceId) -> Result<SessionKe
     let (node, giver) = (&tables.node, tables.references[id].giver);
     let capability = tables.references[id].capability().expect("`select_session` has found a capability");
     let giver_quota = giver.and_then(|giver| sessions.get(giver)?.peer.quota()).unwrap_or(&node.quota).clone();
-    let (host, dial) = (capability.host(), capability.prepare_dial(node.id, giver, tables.now));
-    dial_host(partition, host, &giver_quota, dial)
+    let (host, (dial, mut credential)) = (capability.host(), capability.prepare_dial(node.id, giver, tables.now));
+    credential.giver = credential.giver.map(|giver| node.givers.find_introducer(host, giver, node.id));
+    dial_host(partition, host, &giver_quota, (dial, credential))
 }
 
 /// Creates a session, whose handshake starts with its link's `advance_handshake`.

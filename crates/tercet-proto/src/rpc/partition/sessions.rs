@@ -58,6 +58,7 @@ impl Sessions {
 
     pub fn insert(&mut self, tables: &mut Tables, session: Session) -> SessionKey {
         let prefix = session.peer.node_id.prefix();
+        session.peer.extras.giver.inspect(|&giver| tables.node.givers.insert(session.peer.node_id, giver));
         let key = self.entries.insert(Box::new(session));
         tables.budgets.insert(key);
         if key != SessionKey::LOOPBACK {
@@ -130,6 +131,7 @@ impl Sessions {
         }
         if peer.is_ended() && self.live.remove(&(peer.node_id.prefix(), key)) {
             tables.node.record_session_end();
+            peer.extras.giver.inspect(|&giver| tables.node.givers.remove(peer.node_id, giver));
         }
         if peer.state == SessionState::Finished {
             self.total_load = self.total_load - *load;
