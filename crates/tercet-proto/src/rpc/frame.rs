@@ -168,6 +168,8 @@ define_wire_enum! {
         110 => Progress(call: CallName),
         /// Precedes the `Confirm` of a reference whose holder may select a further class. It replaces the earlier list.
         112 => SelectableClasses(names: ClassNames),
+        /// Precedes the `Confirm` of a reference whose class is not the default one. References with equal indexes back off together.
+        113 => Class { reference: ReferenceNumber, index: u8 },
     }
 }
 

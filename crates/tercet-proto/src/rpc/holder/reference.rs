@@ -70,6 +70,8 @@ pub(in crate::rpc) struct Import {
     pub is_unconfirmed: bool,
     /// The session was established before the import was created.
     pub is_session_reused: bool,
+    /// The index of its traffic class at the host, once it is confirmed.
+    pub class_index: u8,
     /// The end of the last frame that a gift depends on.
     pub wormhole_end: WormholeEnd,
     /// The position that the host gives to the next call.

@@ -2,11 +2,13 @@
 //!
 //! A refusal costs a host about as much as a cheap call, so only its callers can keep its goodput level.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::lazy_box::LazyBox;
+use crate::rpc::holder::Import;
 use crate::rpc::partition::Tables;
-use crate::{CallId, ReferenceId, RejectReason, Time};
+use crate::{CallId, MAX_CLASSES, ReferenceId, RejectReason, Time};
 
 /// A call that has waited this long for a token is refused.
 const MAX_WAIT: Duration = Duration::from_millis(100);
@@ -20,6 +22,43 @@ const MIN_DURATION: Duration = Duration::from_secs(2);
 /// Returns the end of the backoff that a refusal at `now` starts, of a call that had waited for `host_delay`.
 pub(super) fn compute_backoff_end(now: Time, host_delay: Duration) -> Time {
     now + MIN_DURATION.max(host_delay.saturating_mul(2))
+}
+
+/// A session's backoff for each traffic class that is overloaded.
+#[derive(Default)]
+pub(super) struct Backoffs(LazyBox<BTreeMap<u8, Backoff>>);
+
+impl Backoffs {
+    pub fn open_backoff(&mut self, import: &Import) -> &mut Backoff {
+        self.0.entry(import.class_index % MAX_CLASSES as u8).or_default()
+    }
+
+    /// The class of an unconfirmed import is unknown, so any backoff applies to it.
+    #[inline]
+    pub fn find_backoff(&mut self, import: &Import) -> Option<&mut Backoff> {
+        match self.0.is_allocated() {
+            false => None,
+            true if import.is_unconfirmed => self.0.values_mut().next(),
+            true => self.0.get_mut(&(import.class_index % MAX_CLASSES as u8)),
+        }
+    }
+
+    /// Schedules the first waiter of each backoff, and removes those that have ended.
+    #[inline]
+    pub fn advance(&mut self, tables: &mut Tables) {
+        if self.0.is_allocated() {
+            self.0.retain(|_, backoff| {
+                backoff.poll_waiter(tables.now).inspect(|&id| tables.outbox.schedule_reference(id));
+                !backoff.has_ended(tables.now)
+            });
+            self.0.free_if_empty();
+        }
+    }
+
+    #[inline]
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.0.is_allocated().then(|| self.0.values().map(Backoff::next_deadline).min())?
+    }
 }
 
 #[derive(Default)]
@@ -66,16 +105,16 @@ impl Backoff {
     }
 
     /// Returns only the first waiter. The session advances again after it.
-    pub fn poll_waiter(&mut self, now: Time) -> Option<ReferenceId> {
+    fn poll_waiter(&mut self, now: Time) -> Option<ReferenceId> {
         self.waiters.first().filter(|(wait_end, _)| self.has_token(now) || *wait_end <= now)?;
         self.waiters.pop_first().map(|(_, reference)| reference)
     }
 
-    pub fn next_deadline(&self) -> Time {
+    fn next_deadline(&self) -> Time {
         self.waiters.first().map_or(self.end, |&(wait_end, _)| wait_end)
     }
 
-    pub fn has_ended(&self, now: Time) -> bool {
+    fn has_ended(&self, now: Time) -> bool {
         self.end <= now && self.waiters.is_empty()
     }
 

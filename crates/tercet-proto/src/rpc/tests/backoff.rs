@@ -1,6 +1,7 @@
 //! A caller sends an overloaded host little more than it serves.
 
 use super::*;
+use crate::{Features, GiftClasses};
 
 const HOST_DELAY: Duration = Duration::from_millis(500);
 
@@ -168,5 +169,40 @@ fn end_the_window_although_slow_calls_keep_it_full() {
         assert_eq!(detach_call(&mut network, reference).is_ok(), second >= 14, "second={second}");
         detach_call(&mut network, other_reference).unwrap();
         assert_eq!(serve_requests(&mut network, 1000), 1);
+    }
+}
+
+#[test]
+fn back_off_only_in_the_traffic_class_that_is_overloaded() {
+    let [batch, interactive] = [0, 1];
+    for (names, masked_features, expected) in [
+        (["batch", "interactive"], Features::empty(), [0, 5]),
+        (["default", "interactive"], Features::empty(), [0, 5]),
+        (["batch", "default"], Features::empty(), [0, 5]),
+        (["batch", "interactive"], Features::TRAFFIC_CLASSES, [0, 0]),
+    ] {
+        let config = Config::from_toml("traffic_classes = { interactive = 8, batch = 1 }").unwrap();
+        let mut network =
+            Network::with_configs([Config { masked_features, ..Config::default() }, Config::default(), config]);
+        let connect_class = |network: &mut Network, name: &str| {
+            let (mut classes, host) = (GiftClasses::default(), &mut network.endpoints[HOST]);
+            classes.select_class(name);
+            let gift = Gift { classes: Some(classes.into()), ..host.create_object(Default::default()).1.into() };
+            let uri = host.publish(name, gift).unwrap();
+            network.endpoints[CALLER].connect(&uri)
+        };
+        let overloaded = connect_class(&mut network, names[batch]);
+        start_calls(&mut network, CALLER, overloaded, 1);
+        network.run_for(HOST_DELAY);
+        let request = network.requests[HOST].pop_front().unwrap();
+        network.endpoints[HOST].request(request.id).finish(Err(RequestError::Overloaded { delay: HOST_DELAY }));
+        network.run_for(Duration::from_millis(1));
+        // The calls are made before their references are confirmed.
+        let served_counts = [(batch, 150), (interactive, 20)].map(|(index, duration_ms)| {
+            let reference = connect_class(&mut network, names[index]);
+            start_calls(&mut network, CALLER, reference, 5);
+            serve_requests(&mut network, duration_ms)
+        });
+        assert_eq!(served_counts, expected, "names={names:?}, masked_features={masked_features:?}");
     }
 }

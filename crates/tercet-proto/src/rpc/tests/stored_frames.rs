@@ -250,6 +250,7 @@ fn keep_the_bytes_of_traffic_classes() {
     use crate::rpc::classes::{ClassNames, StoredClasses, TaggedReference};
     let tag = crate::traffic_class::ClassTag::new("interactive");
     assert_eq!(ImportFrame::SelectableClasses(ClassNames(vec!["a".into()])).encode_to_vec(), [112, 1, 1, b'a']);
+    assert_eq!(ImportFrame::Class { reference: REFERENCE, index: 3 }.encode_to_vec(), [113, 172, 2, 3]);
     assert_eq!(TaggedReference::new(REFERENCE, tag).encode_to_vec(), [172, 130, 128, 128, 128, 128, 128, 172, 251, 1]);
     assert_eq!(StoredClasses { class: tag, selectable: vec![tag] }.encode_to_vec(), [216, 246, 3, 1, 216, 246, 3]);
 }

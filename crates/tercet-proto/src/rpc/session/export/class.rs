@@ -72,13 +72,16 @@ impl Export {
         }
     }
 
-    /// Tells the holder the classes that it may select, unless it knows them.
-    #[cold]
+    /// Tells the holder the export's class, and those that it may select, unless it knows them.
     pub(super) fn announce_classes(&self, context: &mut Context) {
+        if !context.link.get_features().contains(Features::TRAFFIC_CLASSES) {
+            return;
+        }
+        if let index @ 1.. = self.rights.get_class().get_index() as u8 {
+            context.send(&ImportFrame::Class { reference: self.number, index });
+        }
         let classes = context.peer.extras.announced_classes | self.rights.selectable_classes;
-        if classes != context.peer.extras.announced_classes
-            && context.link.get_features().contains(Features::TRAFFIC_CLASSES)
-        {
+        if classes != context.peer.extras.announced_classes {
             context.peer.extras.announced_classes = classes;
             context.send(&ImportFrame::SelectableClasses(ClassNames(context.tables.node.classes.list_names(classes))));
         }

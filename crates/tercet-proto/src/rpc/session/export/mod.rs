@@ -281,7 +281,7 @@ impl Export {
                 if self.source == Source::Lookup { object.options.interface.to_string() } else { String::new() };
             let (object_number, is_open) = (object.get_number(), matches!(self.state, State::Open));
             context.register_issuer();
-            if !self.rights.selectable_classes.is_empty() {
+            if self.rights.class.is_some() || !self.rights.selectable_classes.is_empty() {
                 self.announce_classes(context);
             }
             if object.get_object_key().is_some() {

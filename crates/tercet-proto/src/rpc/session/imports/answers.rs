@@ -104,6 +104,9 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
                 .post_to_acceptor(context.peer.node_id, HolderMessage::DialBack { handshake, address, round_trip });
         }
         ImportFrame::Name(name) => context.peer.extras.name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].into(),
+        ImportFrame::Class { reference, index } => {
+            tables.references[*imports.entries.get(&reference)?].import.class_index = index
+        }
         ImportFrame::SelectableClasses(names) => context.peer.extras.selectable_classes = Some(names.into()),
         ImportFrame::RestoreCredential(frame) => restoration::store_credential(context, *frame)?,
         ImportFrame::RestoreToken { reference, token } => restoration::store_token(context, reference, token)?,
@@ -209,7 +212,8 @@ fn handle_reply(
         return refuse_message(context, &mut message, StreamError::Stopped);
     };
     context.tables.record_host_report(id, report);
-    context.imports.backoff.iter_mut().for_each(|backoff| backoff.record_result());
+    let import = &context.tables.references[context.tables.calls[id].reference].import;
+    context.imports.backoffs.find_backoff(import).into_iter().for_each(|backoff| backoff.record_result());
     let mut admission = Limit::MessageBytes.check(message.payload.len(), context.config().max_message_bytes);
     if message.stream_count > 0 {
         admission = admission.and(context.peer.account.check(compute_charge(0, 0, message.stream_count)));
@@ -258,7 +262,8 @@ fn handle_dropped(context: &mut Context, call: CallName, reason: RejectReason, s
     if let RejectReason::Overloaded { delay } = reason
         && delay / 4 < refused.deadline() - now
     {
-        context.imports.backoff.get_or_insert_default().record_refusal(now, delay.min(now - refused.progress_at));
+        let backoff = context.imports.backoffs.open_backoff(&context.tables.references[refused.reference].import);
+        backoff.record_refusal(now, delay.min(now - refused.progress_at));
     }
     let (reference, held) = (refused.reference, &mut context.tables.references[refused.reference]);
     // Later gifts do not depend on the host's record of a call whose drop the holder knows.

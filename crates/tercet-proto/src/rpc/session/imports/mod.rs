@@ -22,7 +22,7 @@ pub(in crate::rpc) use self::restart::withhold_gift;
 pub(super) use self::restoration::find_dialed_generation;
 pub(in crate::rpc) use self::restoration::restore_imports;
 pub(in crate::rpc) use self::sending::{send_calls, send_next_call};
-use super::backoff::Backoff;
+use super::backoff::Backoffs;
 use super::{Context, StreamOwner};
 use crate::identity::Incarnation;
 use crate::lazy_box::LazyBox;
@@ -49,8 +49,7 @@ pub(in crate::rpc) struct Imports {
     /// Some placeholder depends on the peer's `Resolve`, and not on a callee. Cleared with the last placeholder.
     awaits_resolve: bool,
     wormholes: LazyBox<Vec<presentation::Wormhole>>,
-    /// Present while the peer is overloaded.
-    backoff: Option<Box<Backoff>>,
+    backoffs: Backoffs,
     /// What the holders of the references were last told.
     is_suspect: bool,
     is_draining: bool,
@@ -110,7 +109,7 @@ impl Imports {
     }
 
     pub(super) fn next_backoff_deadline(&self) -> Option<Time> {
-        self.backoff.as_deref().map(Backoff::next_deadline)
+        self.backoffs.next_deadline()
     }
 
     fn allocate_number(&mut self) -> ReferenceNumber {
@@ -184,9 +183,8 @@ pub(super) fn refuse_waiters(context: &mut Context, incarnation: Incarnation, ho
 #[inline]
 pub(super) fn advance(context: &mut Context) -> Option<Time> {
     let Context { imports, tables, .. } = context;
-    let throttled = imports.backoff.as_mut().and_then(|backoff| backoff.poll_waiter(tables.now));
-    imports.credit.poll_waiter().into_iter().chain(throttled).for_each(|id| tables.outbox.schedule_reference(id));
-    imports.backoff.take_if(|backoff| backoff.has_ended(tables.now));
+    imports.credit.poll_waiter().inspect(|&id| tables.outbox.schedule_reference(id));
+    imports.backoffs.advance(tables);
     if context.peer.info().is_some() {
         presentation::send_remaining_wormholes(context);
     }

@@ -15,7 +15,7 @@ use crate::{CallId, ReferenceId, RejectReason};
 /// Stops at a call with gifts and returns those. The caller must pass their descriptors to [`send_next_call`] at once.
 #[inline]
 pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Option<Vec<OutgoingGift>> {
-    while let Some(call) = match &mut context.imports.backoff {
+    while let Some(call) = match context.imports.backoffs.find_backoff(&context.tables.references[id].import) {
         Some(backoff) => backoff.admit_next_call(context.tables, id),
         None => context.tables.references[id].calls.first_unsent(),
     } {
@@ -67,7 +67,9 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
     let is_replayable = !is_confirmed && context.link.is_before_first_message();
     let (name, credit) = (CallName { reference: number, position }, charge + count_descriptor_bytes(&gifts));
     context.imports.credit.acquire(&mut reference.import, credit);
-    context.imports.backoff.iter_mut().for_each(|backoff| backoff.record_send(context.tables.now));
+    if let Some(backoff) = context.imports.backoffs.find_backoff(&reference.import) {
+        backoff.record_send(context.tables.now);
+    }
     skip_to(context, id, name);
     let is_delivery_required = terms.is_detached() || context.tables.calls[call].delays_drain;
     let content = context.tables.transmit_call(call, credit, is_replayable);
