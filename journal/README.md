@@ -254,6 +254,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [evicted-certificate](bugs/certificates-drain/evicted-certificate.md) | A certificate survived the eviction of its giver |
 | [expired-gift-starts](bugs/certificates-drain/expired-gift-starts.md) | Calls started after their gift's lifetime |
 | [gift-after-paused-handshake](bugs/certificates-drain/gift-after-paused-handshake.md) | A gift ended early if its giver had read its host's clock late |
+| [gift-to-itself](bugs/certificates-drain/gift-to-itself.md) | An admitted worker was refused when it passed its gift to its own object |
 | [handoff-after-shutdown](bugs/certificates-drain/handoff-after-shutdown.md) | A handoff and a local call outlived their node |
 | [late-lifetime](bugs/certificates-drain/late-lifetime.md) | A gift outlived its grant while it waited at its giver |
 | [objects-at-shutdown](bugs/certificates-drain/objects-at-shutdown.md) | `shutdown` returned before the objects were dropped |
@@ -339,6 +340,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [blocked-log](bugs/driver-starvation/blocked-log.md) | A log subscriber stalled or stopped the node |
 | [blocking-handler](bugs/driver-starvation/blocking-handler.md) | One blocking handler stopped other peers' streams |
+| [class-packets](bugs/driver-starvation/class-packets.md) | Short calls of an interactive class waited for the packets of a batch class |
 | [heap-trim](bugs/driver-starvation/heap-trim.md) | The end of a stampede stalled a host with a large heap for 0.4 s |
 | [late-timeouts](bugs/driver-starvation/late-timeouts.md) | A starved caller's timeouts came after a plain timer |
 | [light-client](bugs/driver-starvation/light-client.md) | An overloaded host refused a light client |
@@ -381,6 +383,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Symptom |
 |---|---|
+| [class-backoff](bugs/other-quotas/class-backoff.md) | A worker's batch calls throttled its interactive calls |
 | [drop-records](bugs/other-quotas/drop-records.md) | Records of dropped calls broke a published reference |
 | [fan-in](bugs/other-quotas/fan-in.md) | Gifts from many givers exceeded the host's limit of sessions |
 | [full-health](bugs/other-quotas/full-health.md) | A host that refused references was `Serving` |
@@ -680,6 +683,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Symptom |
 |---|---|
+| [class-backlog](bugs/transfer-scheduler/class-backlog.md) | An interactive upload lost its share while it had credit |
 | [foreign-loss](bugs/transfer-scheduler/foreign-loss.md) | Transfers got a few percent of a link that other flows overflowed |
 | [near-peer](bugs/transfer-scheduler/near-peer.md) | One nearby peer failed 84% of the handoffs of distant peers |
 | [oldest-flow](bugs/transfer-scheduler/oldest-flow.md) | A series of short transfers kept the share of the oldest one |

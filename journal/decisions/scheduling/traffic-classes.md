@@ -38,7 +38,7 @@ the node would have starved the batch sessions of the interactive caller's parti
 | Empty handlers, 64 under way | 244,779 | 115,795 | 71,083 |
 | Empty handlers, one under way | 51,816 | 2,430 (2,090 without classes) | 84,756 |
 
-The last two miss the target (K256). Their time goes to packets, which have no class.
+The last two missed the target, since their time goes to packets ([the fix](../../bugs/driver-starvation/class-packets.md)).
 
 ## The link
 
@@ -60,4 +60,5 @@ a series of payloads bypass the scheduler, which gave two classes of one session
 while it schedules.
 
 With 400 uploading workers and the host on two cores, the interactive class got 2 MB/s in four of six runs (K257). A guess was
-the rule that skips a class whose first flow waits for its own path. Without it, five runs gave 4 to 100 MB/s, so it stays.
+the rule that skips a class whose first flow waits for its own path. Without it, five runs gave 4 to 100 MB/s, so it stays. The
+[cause](../../bugs/transfer-scheduler/class-backlog.md) was the scheduler's rate.

@@ -131,16 +131,19 @@ mod tests {
         assert!(!is_worth_waiting(|index| index % 5 * 50, DURATION, 0), "the calls do not depend on their results");
     }
 
+    /// K256.
+    #[test]
+    #[should_panic(expected = "the call waits for the lighter class's handler")]
+    fn wait_for_a_distant_caller_beside_long_handlers() {
+        let (history, now) = run_calls(|_| 300, Duration::from_micros(1));
+        assert!(history.is_worth_waiting(DURATION, now), "the call waits for the lighter class's handler");
+    }
+
     #[test]
     fn wait_for_a_sequential_caller_whose_handlers_are_shorter_than_its_gaps() {
-        for (gap_us, delay_us, elapsed_us, expected) in [
-            (15, 10, 7, true),
-            (15, 500, 0, true),
-            (150, 100, 0, false),
-            (150, 100, 100, true),
-            (150, 10, 149, false),
-            (300, 500, 0, false),
-        ] {
+        for (gap_us, delay_us, elapsed_us, expected) in
+            [(15, 10, 7, true), (15, 500, 0, true), (150, 100, 0, false), (150, 100, 100, true), (150, 10, 149, false)]
+        {
             let (history, now) = run_calls(|_| gap_us, Duration::from_micros(1));
             let (delay, now) = (Duration::from_micros(delay_us), now + Duration::from_micros(elapsed_us));
             assert_eq!(history.is_worth_waiting(delay, now), expected, "gap_us={gap_us}, delay_us={delay_us}");
