@@ -166,3 +166,25 @@ async fn fetches_succeed_although_the_gateways_of_every_level_import_nothing() -
     assert!(try_join_all((0..4).map(fetch)).await?.iter().all(|copy| *copy == content));
     Ok(())
 }
+
+#[tokio::test]
+async fn recipients_serve_one_another_only_if_they_trust_the_host_as_a_giver() -> Result<()> {
+    for trusts_giver in [[true, true], [true, false], [false, true]] {
+        let (host, content) = (start_node().await?, create_content(0, 2 * MIB));
+        let (blob, host_id, mut recipients) = (host.host_bytes(content.clone()).await?, host.node().id(), Vec::new());
+        for trusts_giver in trusts_giver {
+            let builder = Node::builder()
+                .introduction_filter(move |own| own.peer == host_id || (trusts_giver && own.giver == Some(host_id)));
+            let recipient =
+                Blobs::new(&builder.listen(([127, 0, 0, 1], 0).into()).start().await?, BlobConfig::default());
+            assert!(fetch_gift(&blob, &recipient).await? == content);
+            recipients.push(recipient);
+        }
+        assert_eq!(
+            recipients[0].statistics().sent_bytes > 0,
+            trusts_giver == [true, true],
+            "trusts_giver={trusts_giver:?}"
+        );
+    }
+    Ok(())
+}
