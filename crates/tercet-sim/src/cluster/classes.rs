@@ -167,5 +167,6 @@ fn three_classes_share_by_weight() {
 
 #[test]
 fn slow_interactive_worker_leaves_its_share_to_the_batch_class() {
-    Load { interactive_mbit_per_s: Some(10), batch_count: 6, ..Load::DEFAULT }.assert_min_shares([0.07, 0.7, 0.0]);
+    // With equal weights, the batch class gets 63% to 76%. Its own share would be 11%.
+    Load { interactive_mbit_per_s: Some(10), batch_count: 6, ..Load::DEFAULT }.assert_min_shares([0.07, 0.55, 0.0]);
 }
