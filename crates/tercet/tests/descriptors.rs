@@ -65,6 +65,8 @@ async fn peer_that_asks_for_more_files_than_there_are_descriptors_waits() -> Res
     let uri = host.publish("store", &StoreRef::new(&host, FileStore(directory.path().into())))?;
     let (greedy_store, other_store) = (connect_store(&uri).await?, connect_store(&uri).await?);
 
+    read_last_of_many_streams(&greedy_store).await.context("reads beside unread streams of an immutable file")?;
+
     // Unread streams leave descriptors to another peer.
     let mut calls = Vec::from_iter((0..CALL_COUNT).map(|_| greedy_store.open(1, false)));
     let first_result = calls.remove(0).await?;
@@ -119,6 +121,12 @@ async fn replace_closed_file(directory: &Path) -> Result<()> {
     fs::write(&path, "new")?;
     assert!(stream.chunk().await.unwrap_err().to_string().contains("was replaced"));
     Ok(())
+}
+
+/// The other streams lose their initial credit while their first reads are pending, and must still release those reads' permits.
+async fn read_last_of_many_streams(store: &StoreRef) -> Result<()> {
+    let mut results = try_join_all((0..CALL_COUNT).map(|_| store.open(1, true))).await?;
+    try_join_all(results.drain(CALL_COUNT - 9..).rev().map(read_streams)).await.map(drop)
 }
 
 /// The saves take their peer's whole share, and wait for files that must be opened again.

@@ -134,10 +134,12 @@ impl StreamTable {
     }
 
     pub fn poll_capacity(&mut self, id: StreamId) -> Poll<Result<usize, StreamError>> {
-        match &self.handles[id].state {
-            State::Failed(error) => Poll::Ready(Err(error.clone())),
-            _ => self.suspend(id),
-        }
+        self.check_failure(id)?;
+        self.suspend(id)
+    }
+
+    pub fn check_failure(&self, id: StreamId) -> Result<(), StreamError> {
+        if let State::Failed(error) = &self.handles[id].state { Err(error.clone()) } else { Ok(()) }
     }
 
     pub fn close(&mut self, id: StreamId) {

@@ -172,7 +172,7 @@ impl Sender {
                 let held_bytes = if is_file { capacity } else { 0 };
                 // The stream may have ended while the task yielded.
                 ready!(shared.poll_stream(id, context.waker(), |endpoint| {
-                    endpoint.stream(id).poll_capacity().map_ok(|_| endpoint.stream(id).reserve_capacity(held_bytes))
+                    Poll::Ready(endpoint.stream(id).reserve_capacity(held_bytes))
                 }))?;
                 return Poll::Pending;
             };

@@ -37,9 +37,11 @@ impl StreamHandle<'_> {
         self.partition.tables.streams.get_declared_length(self.id)
     }
 
-    /// Reports that the stream's source is pending, and holds `byte_count` bytes meanwhile.
-    pub fn reserve_capacity(&mut self, byte_count: usize) {
+    /// Reports that the stream's source is pending, and holds `byte_count` bytes meanwhile. The stream keeps that capacity
+    /// even without credit, so that the source's read completes. Returns the error of a stream that has ended.
+    pub fn reserve_capacity(&mut self, byte_count: usize) -> Result<(), StreamError> {
         self.partition.update_stream(self.id, |streams, context| streams.reserve(context, self.id, byte_count));
+        self.partition.tables.streams.check_failure(self.id)
     }
 
     /// Sends a prefix of `chunk` without copying it. Ready once `chunk` is empty.
