@@ -360,6 +360,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Symptom |
 |---|---|
+| [abandoned-read](bugs/file-streams/abandoned-read.md) | Unread streams of an immutable file kept the permits of their reads |
 | [appended-file](bugs/file-streams/appended-file.md) | The stream of a file that was only appended to failed |
 | [blocked-chunk-destructor](bugs/file-streams/blocked-chunk-destructor.md) | One blocked destructor keeps the chunks of all streams |
 | [changed-file](bugs/file-streams/changed-file.md) | A truncated file ended its stream cleanly |
@@ -685,7 +686,9 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [class-backlog](bugs/transfer-scheduler/class-backlog.md) | An interactive upload lost its share while it had credit |
 | [foreign-loss](bugs/transfer-scheduler/foreign-loss.md) | Transfers got a few percent of a link that other flows overflowed |
+| [light-class-grant](bugs/transfer-scheduler/light-class-grant.md) | A paced grant of a light class lasted minutes |
 | [near-peer](bugs/transfer-scheduler/near-peer.md) | One nearby peer failed 84% of the handoffs of distant peers |
+| [new-node](bugs/transfer-scheduler/new-node.md) | A new node served the sessions with the lowest keys |
 | [oldest-flow](bugs/transfer-scheduler/oldest-flow.md) | A series of short transfers kept the share of the oldest one |
 | [one-way-uploaders](bugs/transfer-scheduler/one-way-uploaders.md) | Peers that received nothing took the transfer grants of healthy ones |
 | [quiet-pipe](bugs/transfer-scheduler/quiet-pipe.md) | One idle pipe stopped every other stream of its session |

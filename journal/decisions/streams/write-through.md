@@ -78,5 +78,5 @@ transfers run at once instead of eight. Their gain is uncertain, as series of 50
 - **Waiting sessions probe once a second,** which keeps the promise to suspect a silent peer. [Liveness](../../../crates/tercet-proto/src/link/liveness.rs) estimates a fifth of a core for 8,192; it was not measured here.
 - **Short streams are unchanged,** at 81 µs for 100 KB against 85. Their announcement travels on both paths, since a reply must not depend on the connection.
 - **The slowest short upload** takes 120 to 290 ms with 16 or 32 workers on a saturated shard, and 26 ms with 8. Half of the sessions dial that late, and each dial is accepted within a millisecond.
-  So the wait precedes the dial; its cause was not found.
+  So the wait precedes the dial; its cause was [the start time of flows](../../bugs/transfer-scheduler/new-node.md).
 - **`save`** was not measured reliably: page faults of the virtual machine took 61% of the control's time. Its receiver also faults in read buffers again, which another thread has freed.

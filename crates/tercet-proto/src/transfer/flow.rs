@@ -111,6 +111,10 @@ pub(super) struct Priority {
 }
 
 impl Flow {
+    pub fn new(now: Time) -> Self {
+        Self { started_at: now, passed_over_at: now, active_at: now, ..Self::default() }
+    }
+
     pub fn record_activity(&mut self, now: Time) {
         if self.in_flight_bytes == 0 || self.exemption.is_some() {
             self.resumed_at = now;

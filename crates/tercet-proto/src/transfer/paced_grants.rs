@@ -15,6 +15,9 @@ const MIN_GRANT_BYTES: usize = 32 * KIB;
 pub(super) const MAX_PACED_GRANT_BYTES: usize = 256 * KIB;
 /// Small grants leave at least this share of the rate.
 const MIN_PACED_SHARE: f64 = 0.25;
+/// Whatever its weight, a grant has the rate of one of this many equal shares, since its partition and the rate controller
+/// wait for its end. A light class then gets fewer grants.
+const MAX_SHARE_COUNT: usize = 16;
 /// A partition keeps its share for this long after the end of its grant.
 const SHARE_LIFETIME: Duration = Duration::from_millis(4);
 /// The time constant of the average rates, and the time in which paced grants repay the link's debt.
@@ -70,7 +73,8 @@ impl PacedGrants {
             others.fold((weight, 0.0), |(total, rate), (_, share)| (total + share.weight, rate + share.average_rate));
         let reserved_rate = self.unpaced_rate.max(0.0) + link_rate * debt.as_secs_f64() / AVERAGING_SECONDS;
         let free_rate = (link_rate - reserved_rate).max(MIN_PACED_SHARE * link_rate);
-        let rate = (free_rate * weight / total_weight).max(free_rate - used_rate);
+        let min_rate = free_rate / self.shares.len().max(MAX_SHARE_COUNT) as f64;
+        let rate = (free_rate * weight / total_weight).max(free_rate - used_rate).max(min_rate);
         // A power of two ends with a chunk of most sources.
         let byte_count = ((rate * GRANT_DURATION.as_secs_f64()) as usize)
             .min(max_bytes)

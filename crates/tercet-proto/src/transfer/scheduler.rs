@@ -574,7 +574,7 @@ impl TransferScheduler {
 
     fn open_flow(&mut self, now: Time, key: SessionKey, byte_count: usize) {
         if byte_count > MAX_UNSCHEDULED_BYTES && !self.flows.contains_key(&key) {
-            self.flows.insert(key, Flow::default());
+            self.flows.insert(key, Flow::new(now));
             self.record_activity(now, key, TRANSFER_PERIOD);
         }
     }
@@ -615,7 +615,7 @@ impl TransferScheduler {
 
     /// Applies `change` to the session's flow, and keeps the queues, the timers and the totals consistent.
     fn update_flow<T>(&mut self, now: Time, key: SessionKey, change: impl FnOnce(&mut Flow) -> T) -> T {
-        let flow = self.flows.entry(key).or_default();
+        let flow = self.flows.entry(key).or_insert_with(|| Flow::new(now));
         let (previous_charge, previous_age) = (flow.charged_bytes, flow.passed_over_at);
         self.concurrency.running_count -= usize::from(flow.was_running);
         flow.record_activity(now);

@@ -137,6 +137,21 @@ fn keep_the_share_of_the_oldest_transfer_while_its_bytes_are_in_flight() {
     assert!(batch.offsets[0] > total / 10, "oldest={} total={total}", batch.offsets[0]);
 }
 
+/// The clock of a node starts at zero, so a flow without a start time would be as old as all others.
+#[test]
+fn serve_series_of_equal_transfers_in_turn_on_a_new_node() {
+    let mut batch = Batch::start(vec![100_000; 10], true);
+    let mut completion_counts = [0; 10];
+    while completion_counts.iter().sum::<usize>() < 20 {
+        let key = wait_for_grant(&mut batch.transfers, &mut batch.now);
+        let index = batch.keys.binary_search(&key).unwrap();
+        while batch.write(index) {
+            (batch.offsets[index], completion_counts[index]) = (0, completion_counts[index] + 1);
+        }
+    }
+    assert!(!completion_counts.contains(&0), "completion_counts={completion_counts:?} now={:?}", batch.now);
+}
+
 #[test]
 fn grant_a_short_transfer_at_once() {
     let mut batch = Batch::start(vec![12_000; 100], true);
@@ -730,4 +745,16 @@ fn share_the_rate_among_paced_grants_and_small_ones() {
         }
     }
     assert!((0.57..0.65).contains(&(paced_bytes as f64 / RATE)), "paced_bytes={paced_bytes}");
+}
+
+#[test]
+fn limit_the_duration_of_the_paced_grant_of_a_light_class() {
+    const RATE: f64 = 100e6;
+    let (mut grants, mut now) = (PacedGrants::default(), Time::ZERO);
+    while now < Time::ZERO + 200 * MILLISECOND {
+        now = grants.start_grant((0, 10_000.0), now, RATE, Duration::ZERO, 32 * KIB).end;
+        grants.advance(now, 0, 0);
+    }
+    let duration = grants.start_grant((1, 1.0), now, RATE, Duration::ZERO, MIB).compute_duration();
+    assert!(duration <= 8 * MILLISECOND, "duration={duration:?}");
 }
