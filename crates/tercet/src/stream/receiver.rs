@@ -67,6 +67,8 @@ impl Receiver {
             shared.update(|state| state.endpoint.stream(self.id).record_progress());
         } else if progress.clock_read_count == MAX_CLOCK_READS {
             progress.timer = Some(shared.runtime.spawn(async { tokio::time::sleep(PROGRESS_INTERVAL).await }));
+            // The reader may block this thread next.
+            shared.runtime.share_woken_task();
         }
     }
 }

@@ -94,11 +94,10 @@ async fn stalled_reader_stops_the_source_and_dropping_it_releases_the_source() {
     tokio::time::timeout(Duration::from_secs(10), wait_for_release).await.unwrap();
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn reader_that_slows_down_inside_a_chunk_does_not_time_out() {
     let host = crate::support::start_node().await;
     let sequence = SequenceRef::new(&host, ());
-    let sequence = crate::support::connect(&crate::support::start_node().await, &host, &sequence).await;
     let mut numbers = sequence.count().timeout(Duration::from_secs(2)).await.unwrap();
     // A chunk has about 8,000 messages.
     for index in 0..200_000 {
@@ -107,6 +106,22 @@ async fn reader_that_slows_down_inside_a_chunk_does_not_time_out() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reader_that_blocks_its_thread_inside_a_chunk_does_not_time_out() {
+    let (_host, sequence) = crate::support::host_remotely(|host| SequenceRef::new(host, ())).await;
+    let mut numbers = sequence.count().timeout(Duration::from_secs(2)).await.unwrap();
+    let read_numbers = async move {
+        // After 256 fast reads, a timer task decides when to report progress.
+        for index in 0..20_000 {
+            assert_eq!(numbers.next_message().await.unwrap(), Some(index));
+            if (300..330).contains(&index) {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+        }
+    };
+    tokio::spawn(read_numbers).await.unwrap();
 }
 
 #[tokio::test]
