@@ -35,3 +35,21 @@ Three alternating runs:
 | 4 | 256 x 1 | 235 (192–245) | 270 (248–305) | 1.92; 2.38 |
 
 With 1,024 in flight the nodes overlapped before, and the ranges show no difference. On four cores a call costs the host 14 to 24% more.
+
+## An independent measurement
+
+One binary ran both variants in turns, for 0.4 s each. Thousand calls a second; medians and ranges of 19 runs on one core, and of 11 on four:
+
+| Cores of each node | Tasks x calls in flight | 500 µs | 125 µs | Host's µs a call |
+|---|---|---|---|---|
+| 1 | 1 x 256 | 293 (156–385) | 558 (366–756) | 1.48; 1.37 |
+| 1 | 1 x 1,024 | 536 (299–813) | 749 (368–851) | 1.27; 1.24 |
+| 1 | 1 x 4,096 | 636 (429–830) | 750 (399–879) | 1.24; 1.27 |
+| 4 | 1 x 256 | 232 (45–294) | 347 (95–456) | 1.65; 2.43 |
+| 4 | 1 x 1,024 | 419 (138–525) | 364 (194–558) | 1.95; 2.17 |
+| 4 | 1 x 4,096 | 335 (169–396) | 365 (217–516) | 1.93; 2.33 |
+
+So the loss with 1,024 calls on one core was noise. On four cores, the ranges show no difference beyond 256 calls, and a call costs the host 11 to 47% more.
+
+Beside another node's download from a one-core host, 256 calls in flight made 408,000 to 534,000 a second instead of 344,000 to 432,000. The download got 664 to 1,113 MB/s instead of
+1,011 to 1,481, because the caller no longer leaves the host idle. With a destructor of 20 µs for every 32 calls, at most 8 objects waited in either variant.

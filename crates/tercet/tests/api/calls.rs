@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use tercet::{RejectReason, Remote, UnknownReason};
+use tercet::{CallError, RejectReason, Remote, UnknownReason};
 
 use crate::support::*;
 
@@ -16,6 +16,7 @@ test_matrix!(
     context_has_caller_and_deadline,
     timeout_is_unknown_and_signals_handler,
     cancel_signals_running_and_queued_handlers,
+    calls_of_a_burst_can_be_changed_after_they_are_written,
     messages_of_all_sizes_arrive_intact,
     full_queue_refuses_until_writable,
     many_tasks_share_one_reference,
@@ -73,11 +74,16 @@ async fn context_has_caller_and_deadline() -> Result<()> {
 
 async fn timeout_is_unknown_and_signals_handler() -> Result<()> {
     let (_client, host) = start_pair().await;
-    let timeout = Duration::from_millis(50);
-    let result = host.service.wait_for_cancellation().timeout(timeout).await;
-    assert_eq!(expect_unknown(result), UnknownReason::Timeout { timeout });
-    assert_eq!(host.service.read_log().await?, [0, 1]);
-    Ok(())
+    // On a busy machine, a short timeout can pass before the handler starts. The call is then dropped.
+    for timeout in [50, 500, 5000].map(Duration::from_millis) {
+        let result = host.service.wait_for_cancellation().timeout(timeout).await;
+        let log = host.service.read_log().await?;
+        if !log.is_empty() {
+            assert_eq!((expect_unknown(result), log), (UnknownReason::Timeout { timeout }, vec![0, 1]));
+            return Ok(());
+        }
+    }
+    panic!("the handler did not start within any timeout");
 }
 
 async fn cancel_signals_running_and_queued_handlers() -> Result<()> {
@@ -90,6 +96,46 @@ async fn cancel_signals_running_and_queued_handlers() -> Result<()> {
         assert_eq!(expect_unknown(call.await), UnknownReason::Cancelled);
     }
     assert_eq!(host.service.read_log().timeout(Duration::from_secs(20)).await?, [0, 1, 0, 1]);
+    Ok(())
+}
+
+/// Beyond 32 references, a node writes the oldest calls while the program makes further ones.
+async fn calls_of_a_burst_can_be_changed_after_they_are_written() -> Result<()> {
+    let (_client, host) = start_pair().await;
+    let services = try_join_all((0..100).map(|_| host.service.create_child())).await?;
+    let calls = Vec::from_iter(services.iter().map(|service| service.wait_for_cancellation()));
+    let (timeout, mut awaited_calls) = (Duration::from_millis(50), Vec::new());
+    for (index, call) in calls.into_iter().enumerate() {
+        match index % 3 {
+            0 => awaited_calls.push((call.timeout(timeout), UnknownReason::Timeout { timeout })),
+            1 => {
+                call.cancel();
+                awaited_calls.push((call, UnknownReason::Cancelled));
+            }
+            _ => drop(call.cancel_on_drop()),
+        }
+    }
+    for (call, expected_reason) in awaited_calls {
+        match call.await {
+            Err(CallError::NotExecuted(RejectReason::Expired { .. }))
+                if expected_reason != UnknownReason::Cancelled => {}
+            result => assert_eq!(expect_unknown(result), expected_reason),
+        }
+    }
+    // These time out unless each handler was signalled.
+    let logs = try_join_all(services.iter().map(|service| service.read_log().timeout(Duration::from_secs(20)))).await?;
+    for (index, log) in logs.iter().enumerate() {
+        assert!(*log == [0, 1] || (index % 3 == 0 && log.is_empty()), "index={index} log={log:?}");
+    }
+
+    let calls =
+        Vec::from_iter(services.iter().map(|service| (service.append(2), service.echo(generate_bytes(70_000)))));
+    for (dropped_call, detached_call) in calls {
+        drop(dropped_call);
+        detached_call.detach()?;
+    }
+    let logs = try_join_all(services.iter().map(|service| service.read_log())).await?;
+    assert!(logs.iter().all(|log| log.last() == Some(&2)), "{logs:?}");
     Ok(())
 }
 

@@ -40,7 +40,7 @@ fn thousands_of_concurrent_streams_on_one_reference_succeed() {
 
 #[test]
 fn unread_streams_hold_no_buffers_and_block_nothing() {
-    for (read_length, max_heap_growth) in [(0, PEER_LIMIT_BYTES / 2), (1, 3 * PEER_LIMIT_BYTES)] {
+    for (read_length, max_heap_growth) in [(0, 14 * MIB), (1, 3 * PEER_LIMIT_BYTES)] {
         run_alone(async {
             let host = Peer::start(Config::default()).await;
             let shard = host.add_client().await;
@@ -49,9 +49,11 @@ fn unread_streams_hold_no_buffers_and_block_nothing() {
                 stream.read_exact(&mut vec![0; read_length]).await.unwrap();
                 stream
             };
-            let workload = async { (join_all((0..3000).map(open_stream)).await, assert_healthy(&shard).await) };
-            let (streams, peaks) = host.measure_peaks(workload).await;
+            let (streams, peaks) = host.measure_peaks(join_all((0..3000).map(open_stream))).await;
             assert!(peaks.buffered_bytes <= PEER_LIMIT_BYTES && peaks.heap_growth <= max_heap_growth, "{peaks:?}");
+            // These transfers' own buffers depend on timing, so they have a separate bound.
+            let ((), peaks) = host.measure_peaks(assert_healthy(&shard)).await;
+            assert!(peaks.buffered_bytes <= PEER_LIMIT_BYTES && peaks.heap_growth <= 6 * MIB, "{peaks:?}");
             drop(streams);
             wait_until(|| host.buffered_bytes() == 0).await;
         });
