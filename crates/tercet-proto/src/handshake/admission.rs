@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::Context;
 use super::retry::Receipt;
 use super::waitlist::Waitlist;
-use crate::timers::{PROBE_INTERVAL, RateLimiter};
+use crate::timers::{CONTROL_RETRY_INTERVAL, PROBE_INTERVAL, RateLimiter};
 use crate::{NodeId, Time};
 
 /// Distinct first messages that one node may have queued in one class.
@@ -16,6 +16,8 @@ const REFUSAL_BURST: u32 = 32;
 pub(super) const HANDSHAKE_COST: Duration = Duration::from_micros(200);
 /// Keeps the first moments of a queue, in which little was served, from making the host look slow.
 const MIN_SAMPLE_COUNT: u32 = 32;
+/// A longer time without a handshake is a pause of the host, which says nothing about its speed.
+const MAX_SERVICE_GAP: Duration = Duration::from_millis(250);
 /// The deferred initiators that are listed for each slot of the queue, at about 170 bytes each.
 const WAITLIST_RATIO: usize = 16;
 /// A queue of this length outlasts a round trip, and is served before its initiators retransmit.
@@ -46,9 +48,10 @@ pub(super) struct Admission<T> {
     waitlist: Waitlist,
     /// Present until `waitlist` is empty.
     refill_at: Option<Time>,
-    /// When `classes` was last empty, and the items that have been served since.
-    busy_since: Time,
+    /// The time from when `classes` was last empty until `served_at`, without pauses, and the items served in it.
+    busy_duration: Duration,
     served_count: u32,
+    served_at: Time,
 }
 
 struct Entry<T> {
@@ -66,10 +69,16 @@ impl<T> Admission<T> {
         self.queued_count + self.refusals.len()
     }
 
+    fn compute_busy_duration(&self, now: Time) -> Duration {
+        match self.queued_count {
+            0 => Duration::ZERO,
+            _ => self.busy_duration + MAX_SERVICE_GAP.min(now - self.served_at),
+        }
+    }
+
     /// Returns the time for one handshake, which includes the host's other work while it has a queue.
     fn estimate_cost(&self, now: Time) -> Duration {
-        let busy_duration = if self.queued_count == 0 { Duration::ZERO } else { now - self.busy_since };
-        HANDSHAKE_COST.max(busy_duration / self.served_count.saturating_add(MIN_SAMPLE_COUNT))
+        HANDSHAKE_COST.max(self.compute_busy_duration(now) / self.served_count.saturating_add(MIN_SAMPLE_COUNT))
     }
 
     /// A class that waits longer than the others shows in the age of its first item.
@@ -77,7 +86,7 @@ impl<T> Admission<T> {
         let first = self.classes.get(&class).and_then(VecDeque::front);
         self.estimate_cost(now)
             .saturating_mul(self.queued_count as u32)
-            .max(first.map_or(Duration::ZERO, |entry| now - entry.queued_at))
+            .max(first.map_or(Duration::ZERO, |entry| self.compute_busy_duration(now).min(now - entry.queued_at)))
     }
 
     /// Decides on a first message with a valid credential, and lists its initiator if it must wait.
@@ -118,6 +127,7 @@ impl<T> Admission<T> {
         if self.refill_at.is_none_or(|deadline| context.now < deadline) {
             return;
         }
+        self.waitlist.relist_unanswered(context.now.saturating_sub(CONTROL_RETRY_INTERVAL));
         let target_count = self.compute_target_count();
         for class in self.waitlist.list_classes() {
             if self.count_queued(class) <= target_count / 4 {
@@ -125,13 +135,18 @@ impl<T> Admission<T> {
             }
         }
         self.waitlist.expire_invitations(context.now);
-        let interval = if self.waitlist.class_count() > 0 { REFILL_INTERVAL } else { PROBE_INTERVAL };
+        let interval = match self.waitlist.class_count() {
+            1.. => REFILL_INTERVAL,
+            0 if self.waitlist.has_unanswered() => CONTROL_RETRY_INTERVAL,
+            0 => PROBE_INTERVAL,
+        };
         self.refill_at = (!self.waitlist.is_empty()).then(|| context.now + interval);
     }
 
     /// Like `pop`, and invites a deferred initiator to take the item's slot.
     #[inline]
     pub fn poll(&mut self, context: &mut Context) -> Option<T> {
+        (self.busy_duration, self.served_at) = (self.compute_busy_duration(context.now), context.now);
         self.pop().inspect(|_| self.replace_item(context, self.last_served_class))
     }
 
@@ -179,7 +194,7 @@ impl<T> Admission<T> {
         }
         *self.counts_by_initiator.entry((class, initiator)).or_default() += 1;
         if self.queued_count == 0 {
-            (self.busy_since, self.served_count) = (now, 0);
+            (self.busy_duration, self.served_count, self.served_at) = (Duration::ZERO, 0, now);
         }
         self.queued_count += 1;
         self.classes.entry(class).or_default().push_back(Entry { initiator, queued_at: now, item });
@@ -247,6 +262,8 @@ mod tests {
         assert_eq!(admission.estimate_delay(Time::ZERO, 1), 200 * HANDSHAKE_COST);
         (0..18).for_each(|_| _ = admission.pop());
         assert_eq!(admission.estimate_delay(Time::ZERO + Duration::from_millis(100), 1), Duration::from_millis(364));
+        // A pause counts as `MAX_SERVICE_GAP`.
+        assert_eq!(admission.estimate_delay(Time::ZERO + Duration::from_secs(5), 1), Duration::from_millis(910));
     }
 
     #[test]

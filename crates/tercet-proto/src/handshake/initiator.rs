@@ -349,7 +349,10 @@ impl Initiator {
             let (timeout, count) = (self.retransmission_timeout, self.transmission_count);
             let expected_delay = self.request.credential.expected_delay.min(context.config.handoff_timeout / 3);
             let max_backoff = PROBE_INTERVAL.max(expected_delay);
-            self.retransmit_at = context.now + context.rng.compute_backoff(timeout, count, max_backoff);
+            // One lost datagram must not end a handshake that has time for further copies.
+            let backoff = context.rng.compute_backoff(timeout, count, max_backoff);
+            let limit = ((self.deadline - context.now) / 2).max(PROBE_INTERVAL + PROBE_INTERVAL / 4);
+            self.retransmit_at = context.now + backoff.min(limit);
             (self.transmission_count, self.transmitted_at) = (count.saturating_add(1), context.now);
         }
         for destination in self.candidates.take_destinations(is_repetition) {

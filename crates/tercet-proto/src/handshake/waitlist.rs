@@ -12,6 +12,9 @@ use hashlink::LinkedHashMap;
 use super::retry::Receipt;
 use crate::{NodeId, Time};
 
+/// An initiator that has lost all of them may sleep until its deadline.
+const MAX_INVITATION_COUNT: u8 = 3;
+
 #[derive(Default)]
 pub(super) struct Waitlist {
     /// The initiators of each class in order of arrival, by the prefix of the node ID. Peers choose it, so the hash is keyed.
@@ -19,6 +22,8 @@ pub(super) struct Waitlist {
     entry_count: usize,
     /// Until when each invited initiator keeps its priority, by class and prefix.
     invitations: LinkedHashMap<(u64, u64), Time, RandomState>,
+    /// The invitations that may be repeated, and when each was sent.
+    unanswered: LinkedHashMap<(u64, u64), (Time, Entry), RandomState>,
 }
 
 struct Entry {
@@ -26,6 +31,7 @@ struct Entry {
     listed_at: Time,
     /// Increases by one along the list.
     number: u64,
+    invitation_count: u8,
 }
 
 /// Where an initiator stands in its class.
@@ -70,12 +76,13 @@ impl Waitlist {
         if !is_listed && self.entry_count + self.invitations.len() >= capacity {
             return None;
         }
-        let entries = self.classes.entry(class).or_default();
         if !is_listed {
-            let number = entries.back().map_or(0, |(_, last)| last.number + 1);
-            entries.insert(initiator.prefix(), Entry { receipt, listed_at: now, number });
-            self.entry_count += 1;
+            self.push_entry(
+                (class, initiator.prefix()),
+                Entry { receipt, listed_at: now, number: 0, invitation_count: 0 },
+            );
         }
+        let entries = self.classes.get_mut(&class)?;
         let first_number = entries.front()?.1.number;
         let entry = entries.get_mut(&initiator.prefix())?;
         // A copy may be a replay from another address, but a new handshake may have replaced the listed one, and an
@@ -97,12 +104,36 @@ impl Waitlist {
         }
         let (prefix, entry) = next?;
         self.invitations.insert((class, prefix), entry.listed_at + timeout);
-        Some(entry.receipt)
+        let (receipt, invitation_count) = (entry.receipt, entry.invitation_count + 1);
+        if invitation_count < MAX_INVITATION_COUNT && receipt.source.connection.is_none() {
+            self.unanswered.insert((class, prefix), (now, Entry { invitation_count, ..entry }));
+        }
+        Some(receipt)
+    }
+
+    /// Lists the initiators again that have ignored an invitation since `time`, which may have been lost. They go behind all
+    /// others, since they may have given up.
+    pub fn relist_unanswered(&mut self, time: Time) {
+        if !self.classes.is_empty() {
+            return;
+        }
+        while self.unanswered.front().is_some_and(|(_, &(invited_at, _))| invited_at <= time)
+            && let Some((key, (_, entry))) = self.unanswered.pop_front()
+        {
+            self.invitations.remove(&key);
+            self.push_entry(key, entry);
+        }
+    }
+
+    pub fn has_unanswered(&self) -> bool {
+        !self.unanswered.is_empty()
     }
 
     /// Returns whether `initiator` was invited.
     pub fn take_invitation(&mut self, class: u64, initiator: NodeId) -> bool {
-        !self.invitations.is_empty() && self.invitations.remove(&(class, initiator.prefix())).is_some()
+        let key = (class, initiator.prefix());
+        !self.invitations.is_empty()
+            && self.invitations.remove(&key).inspect(|_| _ = self.unanswered.remove(&key)).is_some()
     }
 
     /// Removes an initiator that was admitted before its invitation.
@@ -116,10 +147,16 @@ impl Waitlist {
 
     pub fn expire_invitations(&mut self, now: Time) {
         while self.invitations.front().is_some_and(|(_, &expiry)| expiry <= now) {
-            self.invitations.pop_front();
+            self.invitations.pop_front().inspect(|(key, _)| _ = self.unanswered.remove(key));
         }
         if self.is_empty() {
             *self = Self::default();
         }
+    }
+
+    fn push_entry(&mut self, (class, prefix): (u64, u64), entry: Entry) {
+        let entries = self.classes.entry(class).or_default();
+        let number = entries.back().map_or(0, |(_, last)| last.number + 1);
+        self.entry_count += usize::from(entries.insert(prefix, Entry { number, ..entry }).is_none());
     }
 }

@@ -126,12 +126,13 @@ impl DatagramSocket for MeteredSocket {
 }
 
 /// Starts node 0 with `config`, and `peer_count` peers. Nothing takes CPU time until the costs in the result are set.
-async fn start_cluster(config: Config, peer_count: usize) -> (Node, Vec<Node>, Arc<Mutex<Usage>>) {
+async fn start_cluster(config: Config, peer_count: usize, loss: f64) -> (Node, Vec<Node>, Arc<Mutex<Usage>>) {
     let mut plan =
         Plan::generate(Scenario::Stampede, 0, Scale { worker_count: peer_count, duration: SECOND, rate_factor: 1 });
     for node in &mut plan.nodes {
         (node.link.bottleneck, node.link.latency, node.partition_count) = (None, 1000 * MICROSECOND, 1);
     }
+    plan.nodes[0].link.loss = loss;
     let (network, now, cost) = (Arc::new(Mutex::new(Network::new(&plan))), Instant::now(), Duration::ZERO);
     let usage = Usage { datagram_cost: cost, handshake_cost: cost, busy_until: now, datagram_count: 0, dial_count: 0 };
     let (usage, mut nodes) = (Arc::new(Mutex::new(usage)), Vec::new());
@@ -190,7 +191,7 @@ async fn measure_operations(
 /// Node 0 gives each of its peers a reference at the same instant.
 fn measure_giver(peer_count: usize, datagram_cost: Duration) -> Outcome {
     run_simulation(async {
-        let (giver, peers, usage) = start_cluster(Config::default(), peer_count).await;
+        let (giver, peers, usage) = start_cluster(Config::default(), peer_count, 0.0).await;
         let registry = Object::default();
         let uri = giver.publish("registry", &ServiceRef::new(&giver, registry.clone())).unwrap();
         let _registries = join_all(peers.iter().map(async |peer| {
@@ -209,15 +210,28 @@ fn measure_giver(peer_count: usize, datagram_cost: Duration) -> Outcome {
     })
 }
 
+#[derive(Default)]
+struct Faults {
+    /// The fraction of node 0's datagrams that is lost in each direction.
+    loss: f64,
+    /// It starts when half of the peers have arrived.
+    pause: Duration,
+}
+
 /// The peers connect to node 0 in the course of `arrival_duration`, and each gives up after `peer_timeout`.
-fn measure_host(peer_count: usize, arrival_duration: Duration, peer_timeout: Duration) -> Outcome {
+fn measure_host(peer_count: usize, arrival_duration: Duration, peer_timeout: Duration, faults: Faults) -> Outcome {
     run_simulation(async {
         let config = Config { max_queued_handshakes: 100, ..Config::default() };
-        let (host, peers, usage) = start_cluster(config, peer_count).await;
+        let (host, peers, usage) = start_cluster(config, peer_count, faults.loss).await;
         let (uri, start) =
             (host.publish("service", &ServiceRef::new(&host, Object::default())).unwrap(), Instant::now());
         usage.lock().handshake_cost = 4500 * MICROSECOND;
         usage.lock().datagram_cost = 50 * MICROSECOND;
+        let paused_usage = usage.clone();
+        tokio::spawn(async move {
+            sleep(arrival_duration / 2).await;
+            paused_usage.lock().busy_until += faults.pause;
+        });
         let connections = peers.iter().enumerate().map(async |(index, peer)| {
             sleep_until(start + arrival_duration * index as u32 / peer_count as u32).await;
             timeout(peer_timeout, peer.connect::<ServiceRef>(&uri)).await.is_ok_and(|result| result.is_ok())
@@ -244,7 +258,7 @@ fn load_of_a_giver_does_not_grow_with_its_backlog() {
 #[test]
 fn host_serves_a_stampede_at_its_capacity_whatever_the_backlog() {
     for peer_count in [400, 1600] {
-        let outcome = measure_host(peer_count, SECOND, 10 * SECOND);
+        let outcome = measure_host(peer_count, SECOND, 10 * SECOND, Faults::default());
         assert!(
             outcome.success_count == peer_count
                 && outcome.compute_goodput() > 0.95 * HOST_CAPACITY
@@ -256,8 +270,21 @@ fn host_serves_a_stampede_at_its_capacity_whatever_the_backlog() {
 }
 
 #[test]
+fn host_serves_a_stampede_at_its_capacity_although_invitations_are_lost() {
+    let outcome = measure_host(1600, SECOND, 10 * SECOND, Faults { loss: 0.05, ..Faults::default() });
+    assert!(outcome.success_count == 1600 && outcome.compute_goodput() > 0.95 * HOST_CAPACITY, "{outcome:?}");
+}
+
+#[test]
+fn host_serves_a_stampede_after_a_pause_although_responses_are_lost() {
+    let outcome = measure_host(650, SECOND, 10 * SECOND, Faults { loss: 0.05, pause: 5 * SECOND });
+    // The last peers have only a second, in which one of 200 loses two datagrams.
+    assert!(outcome.success_count >= 647, "{outcome:?}");
+}
+
+#[test]
 fn host_wastes_few_handshakes_on_peers_that_have_given_up() {
-    let outcome = measure_host(2000, 5 * SECOND, SECOND);
+    let outcome = measure_host(2000, 5 * SECOND, SECOND, Faults::default());
     // The queue alone takes half of that timeout, so some peers give up after their invitation.
     assert!(outcome.compute_goodput() > 0.7 * HOST_CAPACITY, "{outcome:?}");
 }

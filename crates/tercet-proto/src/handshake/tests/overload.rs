@@ -88,6 +88,28 @@ fn return_without_an_invitation() {
 }
 
 #[test]
+fn invite_an_initiator_three_times_if_the_host_has_room() {
+    let mut stampede = Stampede::new(5);
+    stampede.connect_all();
+    assert_eq!(stampede.host.run_jobs(), CAPACITY);
+    (0..1000).for_each(|_| stampede.host.advance_time(SECOND / 100));
+    let is_retry = |packet: &[u8]| matches!(Header::decode(&mut &packet[..]), Ok(Header::Retry(_)));
+    assert_eq!(stampede.host.packets.iter().filter(|(_, packet)| is_retry(packet)).count(), 3);
+    stampede.host.advance_time(2 * SECOND);
+    assert_eq!(stampede.host.responder.next_deadline(), None);
+}
+
+#[test]
+fn repeat_a_first_message_that_is_lost_after_a_long_delay() {
+    let [host, mut initiator] = [1, 2].map(TestNode::new);
+    let retry = packet::Retry::new(&CREDENTIAL_KEY, initiator.connect(&host), Time::ZERO, 100 * SECOND);
+    initiator.take_packet();
+    initiator.receive_packet(&Header::Retry(retry).encode_to_vec());
+    (0..90).for_each(|_| initiator.advance_time(SECOND / 10));
+    assert_eq!(initiator.packets.len(), 2);
+}
+
+#[test]
 fn return_before_the_own_deadline_whatever_the_hosts_delay() {
     for (source, expected_ms) in
         [(Source::datagram(ADDRESS), 7500), (Source::connection(ADDRESS, ConnectionId(0)), 2500)]
