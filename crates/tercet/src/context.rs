@@ -85,8 +85,9 @@ impl Context {
     /// Waits until the node has memory for a result of `byte_count` bytes, and keeps it for this call.
     ///
     /// Call it before the method takes a lock or builds a large result. The node then never suspends the handler, does not
-    /// exceed `max_buffered_bytes` for its result, and does not discard that result if the caller falls silent. A caller's
-    /// reservations share `max_buffered_bytes_per_peer`, so do not hold one while you wait for another of its calls.
+    /// exceed `max_buffered_bytes` for its result, and discards that result for a silent caller only if another caller needs
+    /// its memory. A caller's reservations share `max_buffered_bytes_per_peer`, so do not hold one while you wait for another
+    /// of its calls.
     ///
     /// It fails if `byte_count` exceeds `max_message_bytes`, and if the wait must end without memory: the call is cancelled,
     /// its session has ended, or a gift or a detached call waits behind a caller that reads nothing. The method may still

@@ -8,7 +8,6 @@
 
 **Fix.** It is discarded like any other once its caller's port is closed.
 
-**Remains.** Paused callers, and dead ones whose ports report nothing (K197). Granting no reservation to a suspect caller would not help, since
-the pool fills before it is suspect.
+**Remained.** [Paused callers](reserved-results-of-paused-callers.md), and dead ones whose ports report nothing (K197).
 
 **Test.** `discard_the_reserved_results_of_a_caller_whose_port_is_closed`.

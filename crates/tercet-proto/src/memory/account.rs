@@ -4,6 +4,7 @@
 //! memory instead of waiting for it, so they have no minimum and no queue, and stop growing before the pools do.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use super::pool::{Demand, GRANULE_BYTES};
 use super::{Pool, Quota, Resource, Waiter};
@@ -12,6 +13,8 @@ use crate::{LimitError, Time};
 
 /// The streams of one session take at most this part of the memory that is free for streams.
 const STREAM_DIVISOR: usize = 4;
+/// A shorter wait may be due to responsive callers alone, and so does not justify the loss of a result.
+const MAX_RESERVATION_WAIT: Duration = Duration::from_secs(1);
 
 /// What a session holds memory for.
 #[derive(Clone, Copy, Debug)]
@@ -155,10 +158,23 @@ impl MemoryAccount {
 
     /// Checks that a peer which does not answer may keep what it holds. It yields while streams still have memory.
     pub fn check_retention(&self) -> Result<(), LimitError> {
+        self.check_silent_growth(0)
+    }
+
+    /// Like [`Self::check_retention`], with `byte_count` more bytes.
+    pub fn check_silent_growth(&self, byte_count: usize) -> Result<(), LimitError> {
+        if self.quota.is_guaranteed(Demand { byte_count, held_bytes: self.total() }) {
+            return Ok(());
+        }
+        self.quota.check(Resource::Bytes, self.total() + byte_count + self.maximum() / 8 * 3)
+    }
+
+    /// Checks that a suspect peer may keep its reserved results. They yield only to the reservation of a lighter session.
+    pub fn check_reserved_retention(&self, now: Time) -> Result<(), LimitError> {
         if self.quota.is_guaranteed(Demand { byte_count: 0, held_bytes: self.total() }) {
             return Ok(());
         }
-        self.quota.check(Resource::Bytes, self.total() + self.maximum() / 8 * 3)
+        self.quota.check_lighter_waiters(Pool::Outgoing, self.total(), now.saturating_sub(MAX_RESERVATION_WAIT))
     }
 
     /// Checks that the session is within its guaranteed share, or the node within its limit.

@@ -73,6 +73,7 @@ struct Entry {
     quota: Quota,
     demand: Demand,
     session: (u8, SessionKey),
+    queued_at: Time,
     is_woken: bool,
 }
 
@@ -182,6 +183,11 @@ impl Quota {
         Ok(())
     }
 
+    /// Returns when `pool` last served a session that had waited for it.
+    pub fn find_served_time(&self, pool: Pool) -> Option<Time> {
+        Some(self.root().pools.lock_queues()[pool as usize].served_at).filter(|&time| time > Time::ZERO)
+    }
+
     pub fn count_pool_bytes(&self, pool: Pool) -> usize {
         self.root().pools.usage(pool)
     }
@@ -207,6 +213,20 @@ impl Quota {
             return Ok(());
         }
         self.check(Resource::Bytes, demand.count_bytes().saturating_add(pools.compute_bytes(RESERVE_PARTS)))
+    }
+
+    /// Checks that no session which holds less than `held_bytes` has lacked room in `pool` since `time`.
+    pub(super) fn check_lighter_waiters(&self, pool: Pool, held_bytes: usize, time: Time) -> Result<(), LimitError> {
+        let pools = &self.root().pools;
+        if !pools.has_waiters() {
+            return Ok(());
+        }
+        let queues = pools.lock_queues();
+        let is_selected = |Entry { queued_at, demand, .. }: &&Entry| {
+            *queued_at <= time && demand.byte_count > 0 && demand.held_bytes < held_bytes
+        };
+        let first = queues[pool as usize].entries.values().find(is_selected);
+        first.map_or(Ok(()), |entry| entry.quota.check_pool(Some(pool), entry.demand))
     }
 
     /// Like [`Self::check_pool`], for a demand that can wait.
@@ -239,9 +259,9 @@ impl Quota {
             queue.next_id += 1;
             Waiter { quota: self.clone(), pool, id: queue.next_id, served_at: Time::ZERO }
         });
-        let entry = Entry { quota: self.clone(), demand, session, is_woken: false };
-        let rank = queue.remove(own.id).map_or(u64::MAX, |(rank, _)| rank).min(queue.compute_rank(&entry));
-        queue.insert(rank, own.id, entry);
+        let (rank, queued_at) = queue.remove(own.id).map_or((u64::MAX, now), |(rank, entry)| (rank, entry.queued_at));
+        let entry = Entry { quota: self.clone(), demand, session, queued_at, is_woken: false };
+        queue.insert(rank.min(queue.compute_rank(&entry)), own.id, entry);
         own.served_at = queue.served_at;
         let selected = queue.select_entry(pool);
         if selected.is_some_and(|(_, id)| id == own.id) {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -22,6 +23,9 @@ use crate::transfer::Direction::Outgoing;
 use crate::transfer::MAX_UNSCHEDULED_BYTES;
 use crate::{ClassId, ClassSet, Limit, LimitError};
 
+/// Reserved results outlast this silence. By then the callers that were paused with theirs are suspect too, and have left the
+/// pool's queue, so that no result is discarded for another one that cannot be delivered.
+const MAX_RESERVED_SILENCE: Duration = Duration::from_millis(3750);
 /// Sources are read while the session has fewer unsent bytes.
 const READ_AHEAD_BYTES: usize = 512 * KIB;
 /// A payload keeps its priority with this many unsent bytes, so that a lossy path has enough of them to repair its gaps.
@@ -317,12 +321,26 @@ impl Senders {
         context.link.is_unresponsive().then_some(())?;
         let is_dead = context.link.is_peer_port_closed();
         let is_discardable = |kind| kind == PayloadKind::Result || (kind == PayloadKind::ReservedResult && is_dead);
-        let (&channel, _) = self.payloads.iter().rfind(|(_, kind)| is_discardable(**kind))?;
+        let find_newest = |is_selected: &dyn Fn(PayloadKind) -> bool| {
+            self.payloads.iter().rfind(|(_, kind)| is_selected(**kind)).map(|(&channel, _)| channel)
+        };
+        let excess =
+            find_newest(&is_discardable).and_then(|channel| Some((channel, self.find_excess(context, channel)?)));
+        excess.or_else(|| {
+            let silence = context.link.now() - context.link.last_arrival();
+            (context.link.is_suspect() && silence >= MAX_RESERVED_SILENCE).then_some(())?;
+            let channel = find_newest(&|kind| kind == PayloadKind::ReservedResult)?;
+            Some((channel, context.account.check_reserved_retention(context.link.now()).err()?))
+        })
+    }
+
+    /// Returns the limit that the result on `channel` exceeds for an unresponsive peer.
+    fn find_excess(&self, context: &StreamContext, channel: ChannelId) -> Option<LimitError> {
         let (total, limit) = (self.result_bytes, context.link.config().max_buffered_bytes_per_peer);
         let is_excess =
             context.link.is_suspect() && total - self.channels.get(channel)?.compute_usage().payloads >= limit;
         let result = if is_excess { Limit::BufferedBytesPerPeer.check(total, limit) } else { Ok(()) };
-        Some((channel, result.and_then(|()| context.account.check_retention()).err()?))
+        result.and_then(|()| context.account.check_retention()).err()
     }
 
     pub fn find_queue_limit(&self, channel: ChannelId) -> Option<LimitError> {

@@ -66,6 +66,34 @@ fn handlers_that_reserve_their_results_keep_no_lock_when_memory_is_short() {
 }
 
 #[test]
+fn reserved_results_of_paused_callers_do_not_block_another_caller() {
+    const RESULT_BYTES: usize = 900 * KIB;
+    run_alone(async {
+        let host = Peer::start(Config { max_buffered_bytes: 32 * MIB, ..Config::default() }).await;
+        let (machine, lock) = (Machine::start(), Arc::new(Mutex::new(())));
+        let uri = host.node.publish("store", &LockedStoreRef::new(&host.node, lock.clone())).unwrap();
+        let (guard, mut paused_calls) = (lock.lock().await, Vec::new());
+        for _ in 0..120 {
+            let store: LockedStoreRef = machine.start_peer().await.node.connect(&uri).await.unwrap();
+            paused_calls.push(store.read(RESULT_BYTES, true).timeout(Duration::MAX));
+        }
+        let store: LockedStoreRef = Node::builder().start().await.unwrap().connect(&uri).await.unwrap();
+        wait_until(|| host.node.statistics().counters.calls_handled == 120).await;
+        let pause = machine.pause().await;
+        drop(guard);
+        for _ in 0..5 {
+            assert_eq!(store.read(RESULT_BYTES, true).await.unwrap().len(), RESULT_BYTES);
+        }
+        drop(pause);
+        let errors = Vec::from_iter(join_all(paused_calls).await.into_iter().filter_map(Result::err));
+        let is_unknown = |error| matches!(error, &CallError::OutcomeUnknown(_));
+        // The host holds fewer than 32 results, and the other callers wait for their reservations.
+        assert!(errors.len() < 32 && errors.iter().all(is_unknown), "{errors:?}");
+        println!("lost_count={}", errors.len());
+    });
+}
+
+#[test]
 fn overloaded_host_does_not_refuse_a_light_client() {
     const CALL_DURATION: Duration = Duration::from_millis(10);
     const CLIENT_COUNT: u32 = 100;

@@ -223,6 +223,8 @@ impl ActiveSession<'_> {
                 || peer.is_restarting()
                 || streams.len() > 0
                 || self.exports.is_awaiting_peer()
+                // A caller that is paused in the pool's queue must be suspect before its turn.
+                || self.dispatcher.throttle.has_reservation_requests()
                 || awaits_delivery,
         );
         link.set_may_give(imports.len() > 0);

@@ -78,20 +78,26 @@ impl ReservedResults {
         }
     }
 
-    /// Grants the first request if it has room beside `reply_bytes`, and returns its call.
+    /// Grants the first request if it has room beside `reply_bytes`, and returns its call. With `is_deferrable`, it takes only
+    /// memory that an unresponsive peer may keep, and does not join the pool's queue.
     pub fn grant_next(
         &mut self,
         context: &mut Context,
         reply_bytes: usize,
+        is_deferrable: bool,
         waiter: &mut Option<Waiter>,
     ) -> Option<CallName> {
         let name = *self.queue.front()?;
         let (Reservation::Requested(byte_count) | Reservation::Granted(byte_count)) = *self.reservations.get(&name)?;
         // As for other replies, the last one may exceed the peer's limit.
         let (held_bytes, maximum) = (reply_bytes + self.byte_count, context.config().max_buffered_bytes_per_peer);
-        let admission = Limit::BufferedBytesPerPeer.check(held_bytes + 1, maximum).inspect_err(|_| *waiter = None);
+        let admission = Limit::BufferedBytesPerPeer
+            .check(held_bytes + 1, maximum)
+            .and_then(|()| if is_deferrable { context.peer.account.check_silent_growth(byte_count) } else { Ok(()) })
+            .inspect_err(|_| *waiter = None);
         self.limit = admission.and_then(|()| acquire_outgoing_bytes(context, byte_count, waiter)).err();
         if self.limit.is_some() {
+            waiter.take_if(|_| is_deferrable);
             return None;
         }
         self.queue.pop_front();

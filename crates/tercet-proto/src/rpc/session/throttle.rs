@@ -21,6 +21,7 @@ use crate::config::KIB;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::memory::{Pool, Waiter};
 use crate::rpc::ids::{CallName, ReferenceNumber};
+use crate::timers::PROBE_INTERVAL;
 use crate::{Event, Limit, LimitError, MethodName, Time};
 
 /// A session may have this much unacknowledged even when the node is short of memory.
@@ -138,6 +139,10 @@ impl Throttle {
         self.backlog.reserved.byte_count()
     }
 
+    pub fn has_reservation_requests(&self) -> bool {
+        self.backlog.reserved.has_requests()
+    }
+
     pub fn has_reservation(&self, name: CallName) -> bool {
         self.backlog.reserved.is_granted(name)
     }
@@ -201,8 +206,14 @@ impl Throttle {
         self.delay.iter_mut().for_each(|delay| delay.forced.clear());
         // Nothing reports that a resumed handler has gone back to waiting.
         let can_resume = !self.backlog.suspended.is_empty() && !self.suspends_handlers(context);
-        let deadline =
-            if can_resume || self.backlog.flush_plan.is_some() { context.now() + RETRY_INTERVAL } else { Time::MAX };
+        let deadline = if can_resume || self.backlog.flush_plan.is_some() {
+            context.now() + RETRY_INTERVAL
+        } else if context.streams.count_result_bytes() > 0 && context.link.is_suspect() {
+            // Nor does anything report that another session waits for the memory of these results.
+            context.now() + PROBE_INTERVAL
+        } else {
+            Time::MAX
+        };
         if table.delaying_gifts().is_empty() {
             self.delay = None;
             return deadline;
@@ -240,12 +251,15 @@ impl Throttle {
     }
 
     fn grant_reservations(&mut self, context: &mut Context, table: &mut Exports) {
+        let is_deferrable = self.backlog.reserved.has_requests() && is_awaited_only_by_suspect(context, table);
         while self.backlog.reserved.has_requests() {
             let Backlog { reserved, waiter, .. } = &mut *self.backlog;
             if !table.delaying_gifts().is_empty() {
                 reserved.prioritize(|name| table.delaying_gifts().contains(&name.reference));
             }
-            let Some(name) = reserved.grant_next(context, count_reply_bytes(context), waiter) else { return };
+            let Some(name) = reserved.grant_next(context, count_reply_bytes(context), is_deferrable, waiter) else {
+                return;
+            };
             if table.update_running_call(context, name, |call| call.schedule) == Some(Schedule::Suspended) {
                 resume_call(context, table, name, Schedule::Normal);
             }
@@ -326,6 +340,13 @@ impl Throttle {
             }
         }
     }
+}
+
+/// Whether the session's calls can wait until their suspect caller returns, since no gift or detached call depends on them.
+fn is_awaited_only_by_suspect(context: &Context, table: &Exports) -> bool {
+    context.link.is_suspect()
+        && table.delaying_gifts().is_empty()
+        && table.iter().all(|(_, export)| export.queue.iter_calls().all(|call| !call.terms.is_detached()))
 }
 
 fn resume_call(context: &mut Context, table: &mut Exports, name: CallName, schedule: Schedule) {

@@ -116,11 +116,54 @@ fn discard_the_reserved_results_of_a_caller_whose_port_is_closed() {
     serve_a_healthy_caller_beside_reserved_results(true);
 }
 
-/// K197.
 #[test]
-#[should_panic(expected = "the silent caller keeps the memory")]
 fn serve_a_healthy_caller_beside_the_reserved_results_of_a_paused_one() {
     serve_a_healthy_caller_beside_reserved_results(false);
+}
+
+#[test]
+fn discard_only_the_reserved_results_whose_memory_a_healthy_caller_needs() {
+    let mut handlers = Handlers::new(Config { max_buffered_bytes: 4 * MIB, ..Config::default() }, 400 * KIB);
+    let references = [CALLER, CALLEE].map(|caller| handlers.network.obtain_reference(caller, HOST));
+    let paused_calls = handlers.start_calls(CALLER, references[0], 20);
+    handlers.network.run_for(SECOND / 10);
+    handlers.network.isolated = Some(CALLER);
+    handlers.run_for(4 * SECOND, true);
+    let _other_account = handlers.create_other_account(7 * MIB / 4);
+    handlers.start_calls(CALLEE, references[1], 1);
+    handlers.run_for(SECOND / 2, true);
+    let is_answered = |event: &Event| matches!(event, Event::CallEnded { result: Ok(_), .. });
+    assert!(handlers.network.take_events(CALLEE).iter().all(|event| !is_answered(event)));
+    handlers.run_for(2 * SECOND, true);
+    assert!(handlers.network.take_events(CALLEE).iter().any(is_answered));
+    handlers.network.isolated = None;
+    handlers.run_for(5 * SECOND, true);
+    let result_count = handlers.count_results(&paused_calls);
+    assert!((18..20).contains(&result_count) && handlers.unreserved_count == 0, "result_count={result_count}");
+}
+
+#[test]
+fn reserve_scarce_memory_for_a_suspect_caller_only_if_it_has_a_detached_call() {
+    for is_detached in [false, true] {
+        let mut handlers = Handlers::new(Config { max_buffered_bytes: 8 * MIB, ..Config::default() }, 700 * KIB);
+        let reference = handlers.network.obtain_reference(CALLER, HOST);
+        let calls = handlers.start_calls(CALLER, reference, 2);
+        if is_detached {
+            handlers.network.endpoints[CALLER].call(calls[1]).detach();
+        }
+        handlers.network.run_for(SECOND / 10);
+        handlers.network.isolated = Some(CALLER);
+        // Its unacknowledged result makes the caller suspect.
+        let first_id = handlers.network.requests[HOST].pop_front().unwrap().id;
+        handlers.poll_handler(first_id);
+        handlers.network.run_for(4 * SECOND);
+        let _other_account = handlers.create_other_account(4 * MIB);
+        handlers.run_for(2 * SECOND, true);
+        assert_eq!(handlers.waiting.len(), usize::from(!is_detached));
+        handlers.network.isolated = None;
+        handlers.run_for(5 * SECOND, true);
+        assert_eq!((handlers.count_results(&calls[..1]), handlers.waiting.len(), handlers.unreserved_count), (1, 0, 0));
+    }
 }
 
 #[test]
