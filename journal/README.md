@@ -283,7 +283,9 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [plain-sockets-lose-jobs](bugs/checker-and-tests/plain-sockets-lose-jobs.md) | Plain sockets lose 4% of jobs on a few shards beside large artifacts |
 | [refused-replay-in-simulator](bugs/checker-and-tests/refused-replay-in-simulator.md) | The simulator took the refusal of a replayed call for its outcome |
 | [slow-fork-test](bugs/checker-and-tests/slow-fork-test.md) | A test of forked Python children timed out on an overloaded machine |
+| [stall-bound-and-memory-waits](bugs/checker-and-tests/stall-bound-and-memory-waits.md) | The simulator's bound on a stalled call ignored waits for memory |
 | [starved-isolation-test](bugs/checker-and-tests/starved-isolation-test.md) | An isolation test timed out on an overloaded machine |
+| [three-tests-that-failed-under-load](bugs/checker-and-tests/three-tests-that-failed-under-load.md) | Three tests that failed under load |
 | [truncated-run-logs](bugs/checker-and-tests/truncated-run-logs.md) | A report passed although logs of its run had lost data |
 | [undetected-mutations](bugs/checker-and-tests/undetected-mutations.md) | Two mutations were no longer detected |
 | [undiagnosed-rpc-reports](bugs/checker-and-tests/undiagnosed-rpc-reports.md) | Reports about calls that did not reproduce |
@@ -405,6 +407,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Symptom |
 |---|---|
+| [deferred-peers-and-loss](bugs/paths-liveness/deferred-peers-and-loss.md) | Deferred peers timed out at an idle host after two lost datagrams |
 | [dial-back-not-executed](bugs/paths-liveness/dial-back-not-executed.md) | A call that had run was `NotExecuted` after its host had dialled back |
 | [dial-back-route](bugs/paths-liveness/dial-back-route.md) | Gifts of a host behind NAT failed after a lost connection or a restart |
 | [dropped-segmented-sends](bugs/paths-liveness/dropped-segmented-sends.md) | A path that drops segmented sends counted as working |
@@ -454,6 +457,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [queued-result-of-dead-host](bugs/payload-memory/queued-result-of-dead-host.md) | A call whose result waited behind another from a dead host timed out late |
 | [reply-memory](bugs/payload-memory/reply-memory.md) | Results with a reference escaped their session's limit |
 | [reserved-results-of-dead-callers](bugs/payload-memory/reserved-results-of-dead-callers.md) | The reserved results of dead callers stop healthy ones |
+| [reserved-results-of-paused-callers](bugs/payload-memory/reserved-results-of-paused-callers.md) | The reserved results of paused callers stop healthy ones |
 | [result-memory](bugs/payload-memory/result-memory.md) | Python results were copied beyond their session's share of memory |
 | [silent-peer-of-previous-release](bugs/payload-memory/silent-peer-of-previous-release.md) | A silent peer of 0.3.0 keeps the memory of its payloads |
 | [slow-caller-lock](bugs/payload-memory/slow-caller-lock.md) | One slow caller stalled every caller of an object with a lock |
@@ -671,6 +675,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [partial-result-at-deadline](bugs/timeouts/partial-result-at-deadline.md) | A handler that stops at its deadline can return its partial result as `Ok` |
 | [pipeline-of-waiting-call](bugs/timeouts/pipeline-of-waiting-call.md) | Detached calls on a pipelined reference were discarded while its call still waited |
 | [queued-in-partition](bugs/timeouts/queued-in-partition.md) | A partition of 25 s failed queued downloads |
+| [reader-that-blocks-its-thread](bugs/timeouts/reader-that-blocks-its-thread.md) | A stream timed out while its reader blocked between messages |
 | [relayed-messages](bugs/timeouts/relayed-messages.md) | A relayed stream timed out upstream while its final reader made progress |
 | [replaced-download](bugs/timeouts/replaced-download.md) | A queued download timed out if it directly replaced another one |
 | [skipped-call-of-slow-clock](bugs/timeouts/skipped-call-of-slow-clock.md) | A paused host dropped a call before its deadline, and ran the next |

@@ -103,6 +103,8 @@ pub struct Ledger {
     pub progress_times: FxHashMap<ReferenceId, Duration>,
     /// The references that have had a call with a large argument or result.
     pub large_payload_references: FxHashSet<ReferenceId>,
+    /// When a payload that had waited for memory last got it, on any node.
+    pub payload_admitted_at: Duration,
     pub restrictions: Vec<(ReferenceId, Restriction)>,
     /// The index of each call's method.
     pub methods: FxHashMap<CallId, usize>,

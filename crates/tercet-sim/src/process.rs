@@ -201,6 +201,9 @@ impl Process {
             let delay = Duration::from_micros(world.random.choose_item([0, 0, 20, 500, 5_000]));
             self.messages[receiver * count + index].push_back((now + delay, message));
         }
+        if let Some(time) = partition.endpoint().find_payload_admission_time() {
+            world.ledger.payload_admitted_at = world.ledger.payload_admitted_at.max(self.clock.to_true_time(time));
+        }
         // An audit walks every table, and a wrong count persists.
         if world.random.draw_bool(0.125)
             && let Err(message) = partition.endpoint().audit()

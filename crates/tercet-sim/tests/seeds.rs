@@ -69,3 +69,8 @@ fn absent_deadline_stays_absent_in_optimized_code() {
     }
     assert_eq!(has_limited_deadline(black_box(None), black_box(Time::ZERO)), [false; 2]);
 }
+
+#[test]
+fn count_the_timeout_of_a_large_call_from_the_end_of_its_wait_for_memory() {
+    tercet_sim::run_seed(7_136_374).unwrap();
+}

@@ -296,7 +296,7 @@ fn compute_preemption(world: &World) -> Duration {
 
 /// A transfer postpones its call's timeout, so the history checker cannot bound such a call. This counts from the last
 /// progress on the reference. That of a large payload is invisible, but it stops and resumes only around faults,
-/// or when a replay delivers one of its packets through a partition.
+/// when a replay delivers one of its packets through a partition, or when a full memory pool serves its queue.
 fn assert_bounded_stall(world: &World, caller: usize, call: tercet_check::CallId, is_detached: bool) {
     let (now, scenario) = (world.timeline.now, &world.scenario);
     let has_large_payload = world.ledger.large_payload_references.contains(&call.reference);
@@ -304,6 +304,7 @@ fn assert_bounded_stall(world: &World, caller: usize, call: tercet_check::CallId
         world.network.block_crossings.iter().filter(|(_, nodes)| has_large_payload && nodes.contains(&caller));
     let fault_times =
         world.ledger.fault_times.iter().copied().chain(crossings.map(|&(time, _)| time)).filter(|&time| time <= now);
+    let fault_times = fault_times.chain(has_large_payload.then_some(world.ledger.payload_admitted_at.min(now)));
     let stall = now - fault_times.fold(world.ledger.progress_times[&call.reference], Duration::max);
     // Nobody awaits a detached call, so it is kept for as long as its session can recover.
     let retention = if is_detached { scenario.timeouts().lease_duration } else { Duration::ZERO };

@@ -562,6 +562,13 @@ impl Endpoint {
         self.0.tables.reports_dropped_calls = is_enabled;
     }
 
+    /// Returns when an incoming payload that had waited for the node's memory last got it. For the simulator.
+    #[doc(hidden)]
+    pub fn find_payload_admission_time(&self) -> Option<Time> {
+        use crate::memory::Pool::{Arguments, Results};
+        [Arguments, Results].into_iter().filter_map(|pool| self.0.tables.node.quota.find_served_time(pool)).max()
+    }
+
     /// Walks the tables, and compares each counter and account with what it counts, except where bookkeeping is due.
     #[doc(hidden)]
     pub fn audit(&mut self) -> Result<(), String> {
