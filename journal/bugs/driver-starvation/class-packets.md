@@ -21,6 +21,8 @@ Single runs of 0.8 s, with the three changes together. `docs/classes.md` has med
 | 20 µs, one under way | 11,966–13,030 | 6,131, 19,059 | 14,565, 4,191 |
 | 500 µs, one under way | | 1,508, 214 | 1,478, 231 |
 
+Later runs with 64 under way were too noisy for a ratio: 160,000 to 597,000 alone, and 152,000 to 260,000 beside 40 workers, apart from one disturbed pair.
+
 **Cost.** A nearby caller that makes empty calls in a loop now takes its whole share, mostly as idle time.
 
 **Test.** `wait_for_a_sequential_caller_whose_handlers_are_shorter_than_its_gaps`. Only the script shows the rates.

@@ -25,6 +25,8 @@ Each row has ten runs of 2 s, with the host and all workers on two cores. The ro
 | **Own share while the queue exceeds its target** | 89, 99, 103 |
 | Own share while it exceeds 0.4 of its target, also in the fallback | 87, 93, 103 |
 
+With the script's default periods, 12 runs of each build at the same time gave 7, 65 and 104 without the rule, and 65, 98 and 103 with it.
+
 **Cost.** If other traffic keeps the queue long, a slow peer of a heavier class limits the lighter ones to their shares. This was not measured.
 
 **Test.** `keep_the_share_of_a_heavier_class_whose_backlog_waits_for_the_link`, for the rule. Only the script shows the symptom.
