@@ -278,6 +278,8 @@ async fn recipient_of_the_previous_release_passes_its_class_on_only_as_a_trusted
 
     let promise = peers[2].create_log().pipeline();
     let error = peers[0].receive(Action::Append(0), vec![promise.select_class("batch")]).await?.unwrap_err();
-    ensure!(error.contains(&ReferenceError::ClassesUnsupported("batch".into()).to_string()), "{error}");
+    ensure!(error.contains("call was not executed"), "{error}");
+    let result = promise.select_class("batch").issue_certificate(node.id()).await;
+    assert_eq!(result, Err(ReferenceError::ClassesUnsupported("batch".into())));
     Ok(())
 }
