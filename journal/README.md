@@ -28,6 +28,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [python-start-check](decisions/applications/python-start-check.md) | A Python call is checked when it gets its thread or event loop, and holds its queue until then. blocked event loop it started late, and a later `def` method could overtake it (`[3, 5, 4]` in the test). It now holds the queue until its check, as a Rust handler does until its first poll (`DynamicObject::DEFERS_START`). That at first cost a round trip between threads and an iteration of the event loop for each call. Refusing without holding the queue was rejected: later calls would already have started behind one whose caller may have detached it. |
 | [python-threads](decisions/applications/python-threads.md) | The package's runtime has one thread. |
 | [real-build](decisions/applications/real-build.md) | Bazel drives the main job, as a check on generated load. |
+| [shard-connections](decisions/applications/shard-connections.md) | Closing a shard's unused connections cuts the CPU time of 400 idle shards from 5.3 to 1.5 cores. A write between two shards without a session then pays for a handshake. A slow run of uploads did not recur. |
 | [shard-replicas](decisions/applications/shard-replicas.md) | The shard that takes a write copies it to a second of the key's three candidates, and two candidates that have caught up decide a miss. A mergeable, numbered map on the shards replaces each process's list, with its leases and inventories. |
 | [slow-peers](decisions/applications/slow-peers.md) | Sessions keep moving averages, and a fleet view takes the median of the observers. |
 | [timings](decisions/applications/timings.md) | Each node always divides its operations into phases that add up to their total, from its own clock and the durations that its peer reports. That costs a lone call 1.3% of its instructions, and a pipelined one 4.4%. |
