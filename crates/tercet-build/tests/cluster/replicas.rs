@@ -4,12 +4,12 @@ use std::{fs, path::Path, process::Stdio, time::Duration};
 
 use futures_util::future::join_all;
 use rustix::process::{Resource, Signal};
-use tercet::{Bytes, Node, Uri};
+use tercet::{ByteStream, Bytes, Node, Uri};
 use tercet_build::{
     BuildError, Client, Digest, HashFunction, Record, ShardMap, ShardSet, ShardStatus, cluster::list_uri_files,
     role::load_uris,
 };
-use tokio::sync::watch;
+use tokio::{io::AsyncWriteExt, sync::watch};
 
 use crate::{fixture::*, shards::*};
 
@@ -288,6 +288,44 @@ async fn repair_passes_over_full_disks() {
     assert!(texts.iter().map(count_copies).all(|copy_count| copy_count >= 2));
     fixture.kill_shard(1).await;
     check_texts(&connect_client(&fixture.cluster).await, &texts, "record").await;
+}
+
+#[tokio::test]
+async fn upload_during_which_its_shard_is_removed_ends_on_two_candidates() {
+    let fixture = Fixture::start_shards(4).await;
+    let ((client, list), uris) = (connect_with_list(&fixture.cluster).await, load_shard_uris(&fixture.cluster));
+    let text = fixture.select_texts("text", |candidates| candidates[0] == 3).next().unwrap();
+    let (mut writer, data) = ByteStream::pipe();
+    let (blob, ()) = tokio::join!(client.upload_stream(hash_text(&text), data), async {
+        let list_files = || fixture.directory.path().join("shard-3").read_dir().unwrap().flatten();
+        writer.write_all(&text.as_bytes()[..1]).await.unwrap();
+        wait_until(|| list_files().any(|file| file.file_name().as_encoded_bytes().starts_with(b"upload-"))).await;
+        list.send_replace(uris[..3].to_vec());
+        wait_for_repair(&uris[..3]).await;
+        writer.write_all(&text.as_bytes()[1..]).await.unwrap();
+        writer.shutdown().await.unwrap();
+    });
+    assert_eq!(fixture.list_blob_holders(blob.unwrap().digest).iter().filter(|&&index| index < 3).count(), 2);
+}
+
+/// The shard that is down can have the only copy of a file of an earlier release.
+#[tokio::test]
+async fn first_map_decides_nothing_until_each_shard_has_answered() {
+    let mut fixture = Fixture::start_shards(3).await;
+    fixture.cluster.schedulers[0].send_signal(Signal::KILL).unwrap();
+    let node = Node::builder().start().await.unwrap();
+    fixture.client = connect_node(&node, &fixture.cluster).await;
+    node.shutdown().await;
+    join_all((0..3).map(|index| fixture.kill_shard(index))).await;
+    (0..3).for_each(|index| fixture.replace_data(index, None));
+    fs::write(locate_shard_blob(fixture.directory.path(), 0, hash_text("text")), "text").unwrap();
+    for shard in &mut fixture.cluster.shards[1..] {
+        shard.restart().await.unwrap();
+    }
+    let client = connect_client(&fixture.cluster).await;
+    check_lookups_are_undecided(&client, hash_text("text")).await;
+    fixture.cluster.shards[0].restart().await.unwrap();
+    assert_eq!(client.download_bytes(hash_text("text")).await.unwrap(), "text");
 }
 
 #[tokio::test]
