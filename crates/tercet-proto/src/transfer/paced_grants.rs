@@ -10,7 +10,7 @@ use crate::config::KIB;
 
 /// A grant lasts up to this long, unless it has the minimum size.
 const GRANT_DURATION: Duration = Duration::from_millis(8);
-const MIN_GRANT_BYTES: usize = 32 * KIB;
+pub(super) const MIN_GRANT_BYTES: usize = 32 * KIB;
 /// One record.
 pub(super) const MAX_PACED_GRANT_BYTES: usize = 256 * KIB;
 /// Small grants leave at least this share of the rate.

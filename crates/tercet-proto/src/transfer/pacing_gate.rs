@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use super::paced_grants::MIN_GRANT_BYTES;
 use super::rate::RateController;
 use crate::Time;
 
@@ -14,6 +15,8 @@ const SEARCH_RATIO: f64 = 1.5;
 const SETTLING_PERIOD: Duration = Duration::from_millis(100);
 /// A shorter queue does not hold the kernel's bursts, and the overlap of two paced grants.
 const MIN_QUEUE_DEPTH: Duration = Duration::from_micros(2500);
+/// The same on a slow link, where the smallest grants outlast that time.
+const MIN_QUEUE_BYTES: usize = 2 * MIN_GRANT_BYTES;
 /// A delay of that length outweighs the losses of this period, since bursts of datagrams also overflow a deeper queue.
 const DEPTH_LIFETIME: Duration = Duration::from_secs(4);
 /// Two stalled connections within `STALL_PERIOD` stop paced grants for at least this long. Busy peers can make a
@@ -39,7 +42,8 @@ impl PacingGate {
         if !(self.settled_estimate / SEARCH_RATIO..self.settled_estimate * SEARCH_RATIO).contains(&estimate) {
             (self.settled_estimate, self.closed_until) = (estimate, self.closed_until.max(now + SETTLING_PERIOD));
         }
-        if controller.standing_delay_seconds > MIN_QUEUE_DEPTH.as_secs_f64() {
+        let min_delay_seconds = MIN_QUEUE_DEPTH.as_secs_f64().max(MIN_QUEUE_BYTES as f64 / estimate);
+        if controller.standing_delay_seconds > min_delay_seconds {
             (self.is_queue_deep, self.deep_at) = (true, Some(now));
         } else if controller.queue_depth < MIN_QUEUE_DEPTH {
             self.is_queue_deep &= self.deep_at.is_some_and(|time| now - time < DEPTH_LIFETIME);

@@ -39,9 +39,9 @@ const MIN_DELIVERED_SHARE: f64 = 0.8;
 const MIN_QUEUE_DEPTH: Duration = Duration::from_millis(1);
 /// Transfers use no more of a deeper queue than this.
 pub(super) const MAX_QUEUE_DEPTH: Duration = Duration::from_millis(8);
-/// The relative changes of `queue_depth` and `peak_round_trip` in each round.
+/// The relative changes of `queue_depth` and of the peaks in each round.
 const DEPTH_GROWTH: f64 = 0.008;
-const ROUND_TRIP_DECAY: f64 = 0.1;
+const PEAK_DECAY: f64 = 0.1;
 /// After this time without a sample, transfers may use other paths.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
 /// The share of an Ethernet link that carries a connection's bytes, at an MTU of 1,500.
@@ -129,6 +129,8 @@ pub(super) struct RateController {
     delays: (Duration, Duration),
     /// The highest of the recent periods' round trips.
     pub peak_round_trip: Duration,
+    /// The highest of the recent delays. A loss is reported a round trip after its queue has started to drain.
+    peak_delay: Duration,
     /// The delay at which the link's queue overflows.
     #[default(MAX_QUEUE_DEPTH)]
     pub queue_depth: Duration,
@@ -290,13 +292,16 @@ impl RateController {
         update_average(&mut self.standing_delay_seconds, self.delays.0.min(MIN_ROUND_DURATION).as_secs_f64(), rounds);
         let lost_share = (lost_bytes as f64 / (self.capacity.estimate * seconds)).min(1.0);
         update_average(&mut self.loss_rate, lost_share, rounds / 8.0);
-        self.peak_round_trip = round_trip.max(self.peak_round_trip.mul_f64(1.0 - ROUND_TRIP_DECAY * rounds));
+        let decay = 1.0 - PEAK_DECAY * rounds;
+        self.peak_round_trip = round_trip.max(self.peak_round_trip.mul_f64(decay));
         let grown_depth = self.queue_depth.mul_f64(1.0 + DEPTH_GROWTH * rounds);
         // TCP causes some loss at the link of each slower peer.
         let has_overflowed = has_lost_datagram || (lost_bytes > 0 && self.loss_rate > REFERENCE_LOSS_RATE);
         // Pings leave some periods without a sample.
         let max_delay = if self.lag.is_zero() { max_delay } else { max_delay.max(self.delays.0) };
-        let queue_depth = if has_overflowed { max_delay.max(self.queue_depth / 2) } else { grown_depth };
+        self.peak_delay = max_delay.max(self.peak_delay.mul_f64(decay));
+        let overflow_depth = max_delay.max(self.peak_delay.max(self.queue_depth) / 2);
+        let queue_depth = if has_overflowed { overflow_depth } else { grown_depth };
         self.queue_depth = queue_depth.clamp(MIN_QUEUE_DEPTH, MAX_QUEUE_DEPTH);
     }
 }
