@@ -633,6 +633,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [sibling-group](bugs/tercet-build/sibling-group.md) | Another service's limit kept a worker's results out of the cache |
 | [skip-cache-old-result](bugs/tercet-build/skip-cache-old-result.md) | A result that was not cached left the old one after `skip_cache_lookup` |
 | [slow-list](bugs/tercet-build/slow-list.md) | A gateway whose list takes over 2 s to read confirms no write |
+| [space-during-removal](bugs/tercet-build/space-during-removal.md) | A worker refused a job while it removed a finished job's files |
 | [space-wait](bugs/tercet-build/space-wait.md) | A job that waited for space failed or starved, although a worker had room |
 | [staggered-join](bugs/tercet-build/staggered-join.md) | Lists that were changed 1.8 s apart made confirmed blobs missing |
 | [stale-result](bugs/tercet-build/stale-result.md) | A replaced action result returned when shards joined |

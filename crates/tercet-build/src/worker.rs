@@ -174,7 +174,10 @@ impl CommandWorker {
             self.input_cache.release_files();
             let has_finished_jobs = Arc::strong_count(&self.directory_token) > Arc::strong_count(&self.running_token);
             match self.check_required_space(required_bytes).await {
-                Err(BuildError::SpaceInUse) if has_finished_jobs && start.elapsed() < CLEANUP_TIMEOUT => {
+                // A file that is being removed has left its directory before its space is free.
+                Err(BuildError::SpaceInUse | BuildError::InsufficientSpace(_))
+                    if has_finished_jobs && start.elapsed() < CLEANUP_TIMEOUT =>
+                {
                     tokio::time::sleep(CLEANUP_CHECK_INTERVAL).await
                 }
                 result => return result,
