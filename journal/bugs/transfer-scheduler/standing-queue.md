@@ -18,3 +18,6 @@ The first gain is 1.25 instead of 2. Seeds 2, 5, 14, 104, 116, 131 and those tha
 A smaller limit on bytes in flight and a higher penalty for loss did not help. A faster correction with a lower target failed the test with a foreign delay.
 
 **Tests.** Seed 14 is in `stampede_fills_the_link_without_a_collapse`, and CI runs `tercet-sim run 60 --first-seed 100 --cluster stampede`.
+
+**Open in 0.4.0.** On real processes (16 threads, 200 workers, 100 Mbit/s, a queue of 100 ms), the light client's p99 exceeds its limit of 50 ms again. Release 0.3 had 37, 48 and 51 ms. With paced
+grants it was 52 and 105, and since those need a queue of 64 KiB, 63, 102, 104 and 106. The machine was shared. The cause was not found, and no commit between the releases was measured.
