@@ -163,14 +163,13 @@ impl Dispatcher {
 
             if wakes_tasks {
                 self.notifications.drain(..).for_each(|notification| notification.deliver(&self.node));
+                // A late driver can start its next handler without a yield.
+                self.has_woken_task = true;
             }
             if is_finished {
                 return has_more_work;
             }
-            if (has_more_work && self.try_start_helper(spare_threads))
-                | wakes_tasks
-                | std::mem::take(&mut self.has_woken_task)
-            {
+            if (has_more_work && self.try_start_helper(spare_threads)) | std::mem::take(&mut self.has_woken_task) {
                 shared.runtime.share_woken_task();
             }
             heartbeat.has_run_user_code.store(true, Relaxed);

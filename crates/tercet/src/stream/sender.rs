@@ -135,7 +135,8 @@ impl Sender {
     fn poll_send(&mut self, context: &mut Context<'_>, budget: &mut Budget<'_>) -> Poll<Result<Pause, StreamError>> {
         self.relay.is_source_pending = false;
         loop {
-            let progress = ready!(coop::poll_proceed(context));
+            // A unit that was returned after the source had found none would hide that yield from `YieldedTasks`.
+            ready!(coop::poll_proceed(context)).made_progress();
             // If it yielded after the write, its own thread would run the connection's task.
             if self.is_source_slow && budget.is_exhausted() {
                 return Poll::Ready(Ok(Pause::BudgetExhausted));
@@ -194,7 +195,6 @@ impl Sender {
                     return Poll::Ready(Ok(Pause::End));
                 }
             }
-            progress.made_progress();
         }
     }
 

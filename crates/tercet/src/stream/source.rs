@@ -119,9 +119,9 @@ impl Source {
             }
             Self::File(reader) => ready!(reader.poll_read(context, max_length))?,
             Self::Stream(stream) => loop {
-                let budget = ready!(coop::poll_proceed(context));
+                ready!(coop::poll_proceed(context)).made_progress();
                 match ready!(stream.as_mut().poll_next(context)).transpose()? {
-                    Some(chunk) if chunk.is_empty() => budget.made_progress(),
+                    Some(chunk) if chunk.is_empty() => {}
                     chunk => break chunk.unwrap_or_default(),
                 }
             },
