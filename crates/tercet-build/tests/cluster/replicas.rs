@@ -191,7 +191,13 @@ async fn one_shard_with_an_earlier_map_decides_nothing() {
     join_all([0, 2].map(|index| fixture.kill_shard(index))).await;
     fixture.cluster.shards[1].send_signal(Signal::CONT).unwrap();
     let client = Client::connect(&Node::builder().start().await.unwrap(), &uris[1..2], &schedulers).await.unwrap();
-    check_lookups_are_undecided(&client, digests[0]).await;
+    // If the upload has also tried the paused shard, that one has a copy, and can only answer that the blob exists.
+    match tokio::time::timeout(UNDECIDED_PERIOD / 2, client.find_blobs(&digests)).await {
+        Ok(blobs) => {
+            assert!(blobs.unwrap().contains_key(&digests[0]), "the search has reported a confirmed blob as missing")
+        }
+        Err(_) => check_lookups_are_undecided(&client, digests[0]).await,
+    }
 }
 
 #[tokio::test]
