@@ -195,7 +195,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [fleet-of-version-3](measurements/fleet-of-version-3.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [fleet-of-version-4](measurements/fleet-of-version-4.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [fleet-with-bytes](measurements/fleet-with-bytes.md) | With real bytes, a job's p99 is a fifth of gRPC's and 1.4 times that of plain sockets. References survive the full `crash.toml`. A blob reaches 5,000 workers in 2.1 times one copy's time, over links that carry 1.1 copies; their machines' cores are the limit. Both stampedes of transfers miss their limits. |
-| [fleet-with-deployments](measurements/fleet-with-deployments.md) | Not measured yet. |
+| [fleet-with-deployments](measurements/fleet-with-deployments.md) | `deploy.toml` passes in both modes. A stampede of downloads still takes 347 MiB, and `gigabytes.toml` misses its limits, on a fleet whose hottest shard machine lacked CPU time. |
 | [fleet](measurements/fleet.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [gigabytes-tail](measurements/gigabytes-tail.md) | Up to four transfers are left to TCP, and they overflow the links' queues, which drop about 3% of all packets. Pacing even a single transfer cuts the slowdown's p99 to a half or less, but still misses the limits and costs 40 to 90% more CPU time. Only `link_mbit_per_s` turns that on (K125). |
 | [job-roofline](measurements/job-roofline.md) | A job needs one and a half round trips and four wake-ups. |
@@ -203,9 +203,10 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [pools-groups-and-connections](measurements/pools-groups-and-connections.md) | Four streams of one session reach 89% of AES-GCM on TCP, from 23%. A giver with 32 gifts a job doubles its rate on four cores, and a job with 4,000 references takes a quarter less. A stampede of downloads, a paced link, one stream and short downloads are unchanged. |
 | [quic-peers](measurements/quic-peers.md) | quinn 0.11 and s2n-quic-dc 0.91 run all six call and transfer scenarios of `tercet-bench`. In first runs on a shared machine, Tercet was cheaper than both in `fan_in`, level with s2n-quic-dc in `bulk`, and behind it in polling latency and behind both in `pipelined`, where they do no dispatch. |
 | [shared-cores](measurements/shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
-| [tenfold](measurements/tenfold.md) | All 64,301 processes start, and the base load meets its limits at a twenty-fifth of the call rate. Its job p99 was 2.3 times plain sockets', and three quarters of the stampede failed on a shard with 1.15 cores. |
+| [tenfold](measurements/tenfold.md) | All 64,301 processes start, and no base job fails at 500,000 calls/s, a fifth of the workload's rate. The stampede of 50,000 fails: 26% succeeded on 1.15 cores, and 46% on 2.6, where calls stalled in the host's queue. |
 | [time-of-a-wide-job](measurements/time-of-a-wide-job.md) | With open sessions, the giver and then the recipient's one thread work in series, and the recipient has four fifths of the time. It almost never waits for a host. Without sessions, X25519 has 56% of the recipient's time. |
 | [time-of-the-main-job](measurements/time-of-the-main-job.md) | At the brief's rates a fleet mostly waits: the median job takes 1.7 times two round trips, and the tail belongs to machines whose cores the hypervisor withholds. In a stampede of downloads the shard's core is full, and a job waits for its turn. |
+| [write-through-and-pacing](measurements/write-through-and-pacing.md) | A full link of 1 Gbit/s takes 3.0 CPU seconds a gigabyte instead of 7.8, and one stream reaches 81% of its control instead of 63%. A stampede of downloads, short streams and the tail of `gigabytes.toml` still miss their targets. |
 
 ## Bugs
 
@@ -359,6 +360,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [thread-exit-call](bugs/driver-starvation/thread-exit-call.md) | A call from the destructor of a thread-local value aborted the process |
 | [thread-limit](bugs/driver-starvation/thread-limit.md) | One download stopped the node if no thread could start |
 | [timeout-behind-discards](bugs/driver-starvation/timeout-behind-discards.md) | A timeout waited for two reads of a starved host's socket |
+| [woken-task-behind-a-blocking-handler](bugs/driver-starvation/woken-task-behind-a-blocking-handler.md) | One stream stopped while a handler blocked another thread |
 
 ### file-streams
 

@@ -1,6 +1,6 @@
 # Ten times the grid, on a fleet
 
-**Conclusion.** All 64,301 processes start, and the base load meets its limits at a twenty-fifth of the call rate. Its job p99 was 2.3 times plain sockets', and three quarters of the stampede failed on a shard with 1.15 cores.
+**Conclusion.** All 64,301 processes start, and no base job fails at 500,000 calls/s, a fifth of the workload's rate. The stampede of 50,000 fails: 26% succeeded on 1.15 cores, and 46% on 2.6, where calls stalled in the host's queue.
 
 ## Question
 
@@ -29,3 +29,30 @@ The stampeded shard had a machine to itself. The limit is two unloaded round tri
 
 A fifth of the slowest 1% of jobs ran on each of two worker machines that lost over half of their time to the hypervisor. The stampeded shard's process got 1.15 of its 4 cores, so it could not have served
 50,000 handshakes in 10 s. But it served fewer than it could, because [silence added load](../decisions/handoffs/overloaded-host.md#a-host-with-a-quarter-of-the-cpu-time-that-it-needs).
+
+## Second run: 1,152 cores
+
+At 5a925162, with that fix and seed 761, one run each. Schedulers had 16 machines of 4 cores, shards 40 of 8, and workers 96 of 8. The rates were 500,000 calls and 600 artifacts a second.
+
+| | Tercet | Plain sockets | Limit |
+|---|---|---|---|
+| Base job p50; p99, ms | 9.9; 145 | 13.3; infinite | 4.7; 32 |
+| Failed base jobs, of 69,541 | 0 | 9,727 | |
+| Stampede: failed, of 50,000 | 26,788 | 0 | |
+| Half; 90%; the last handshake, s | 2.1; 4.9; 11.0 | Whole jobs: 0.8; 2.4; 4.7 | 1.0 |
+| Half; 90%; the last start of a handler, s | 3.1; 14.9; 16.0 | | |
+| Datagrams that the shard's socket dropped; connections that its listener dropped | 1,815; 0 | | |
+
+| Machines, share of their time | Computing | Kernel | Hypervisor | Idle |
+|---|---|---|---|---|
+| Schedulers | 6% | 14% | 13% | 67% |
+| Shards | 7% | 13% | 10% | 70% |
+| Workers | 5% | 12% | 11% | 73% |
+| The stampeded shard, during the stampede | 22% | 37% | 18% | 23% |
+
+The base p99 misses its limit of 144 ms by 1 ms. One scheduler machine, which lost 57% of its time to the hypervisor, delayed two thirds of the slowest 1%. The plain run lost its jobs on three shard machines,
+whose tunnels were reported as unresponsive at its end. So it gives no ratio, and no higher rate was tried.
+
+**The bottleneck of the stampede has moved.** Only 2,585 handoffs failed, but 24,053 calls timed out, as did residents' calls. The p99 of the host's queue was 11.8 s, and that of a handler, which takes 10 µs, 524 ms.
+The first run had 5.5 s and 1.9 s. All calls reach one object from eight threads that often lack a core, so its lock may form a convoy, and blocked drivers then start no calls. That is a guess (K315).
+On one machine, 11,000 workers in 0.3 s on eight free cores all succeeded, with a p99 of 2 ms in the host's queue.

@@ -14,6 +14,9 @@ a tenth of the size there was no violation. Release 0.2.0 was not run for compar
 At a quarter of the size on 8 cores, with a restart every 0.4 s, releases 0.3.0 and 0.4.0 each had no violation and failed no unaffected call in 4.5
 million, in one run each. Each failed one job. Since 0.3.0 does not show the defect at that size, this does not show that it is gone.
 
+At full size on an idle machine, one run of 5d29edb4 failed 0.02% of unrelated calls, and no handoff or guarantee. The nodes used 26 of 32 cores, and three quarters of the slowest handshakes were with one shard.
+With planned restarts of persistent objects, as in `deploy.toml`, no call failed in five runs.
+
 **Fix.** Not attempted.
 
 **Tests.** None.
