@@ -104,7 +104,8 @@ async fn calls_of_a_burst_can_be_changed_after_they_are_written() -> Result<()> 
     let (_client, host) = start_pair().await;
     let services = try_join_all((0..100).map(|_| host.service.create_child())).await?;
     let calls = Vec::from_iter(services.iter().map(|service| service.wait_for_cancellation()));
-    let (timeout, mut awaited_calls) = (Duration::from_millis(50), Vec::new());
+    // A host refuses a call that has waited for most of its timeout, and its caller then backs off.
+    let (timeout, mut awaited_calls) = (Duration::from_secs(2), Vec::new());
     for (index, call) in calls.into_iter().enumerate() {
         match index % 3 {
             0 => awaited_calls.push((call.timeout(timeout), UnknownReason::Timeout { timeout })),
