@@ -556,6 +556,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [own-certificates](bugs/restarts/own-certificates.md) | A host's own certificates did not survive its planned restart |
 | [pause-test-under-load](bugs/restarts/pause-test-under-load.md) | The test that pauses a takeover failed under load |
+| [port-held-by-a-child](bugs/restarts/port-held-by-a-child.md) | A node could not listen on the address of one that had just shut down |
 | [second-successor](bugs/restarts/second-successor.md) | A second successor took the lock from the one that had the sockets |
 | [silent-successor](bugs/restarts/silent-successor.md) | Silent connections to the handover socket delayed a restart |
 

@@ -1,5 +1,8 @@
 //! Runs processes of two releases. `scripts/check-upgrade` builds the previous one, and names it in `PREVIOUS_NODE`.
 
+#[path = "../../tercet/tests/support/address.rs"]
+mod address;
+
 use std::process::Stdio;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -43,10 +46,9 @@ impl Process {
         Ok(Self { index, uri: read_uri().await?, administration_uri: read_uri().await?, child })
     }
 
-    /// Each node has a loopback address of its own, so that no other socket takes its port during a restart.
-    async fn start_triple(releases: [Release; 3], subnet: u8) -> Result<[Self; 3]> {
+    async fn start_triple(releases: [Release; 3]) -> Result<[Self; 3]> {
         let start = async |index: u8| {
-            Self::start(releases[usize::from(index) - 1], index, &format!("127.77.{subnet}.{index}:0")).await
+            Self::start(releases[usize::from(index) - 1], index, &address::allocate_address().to_string()).await
         };
         Ok([start(1).await?, start(2).await?, start(3).await?])
     }
@@ -93,7 +95,7 @@ fn get_uris(processes: &[Process; 3]) -> [Uri; 3] {
 
 async fn run_combination(combination: u8) -> Result<()> {
     let releases = [1, 2, 4].map(|bit| if combination & bit == 0 { Release::Previous } else { Release::Current });
-    let processes = Process::start_triple(releases, combination).await?;
+    let processes = Process::start_triple(releases).await?;
     let (node, uris) = (Node::builder().start().await?, get_uris(&processes));
     for sessions in ["new", "resumed"] {
         let context = format!("giver, recipient and host are {releases:?}, with {sessions} sessions");
@@ -115,8 +117,8 @@ async fn run_every_scenario_with_either_release_in_each_role() -> Result<()> {
 }
 
 /// Peers keep the tickets of each predecessor, which name features that its successor may lack.
-async fn upgrade_and_roll_back(subnet: u8, is_killed: bool) -> Result<()> {
-    let mut processes = Process::start_triple([Release::Previous; 3], subnet).await?;
+async fn upgrade_and_roll_back(is_killed: bool) -> Result<()> {
+    let mut processes = Process::start_triple([Release::Previous; 3]).await?;
     let uris = get_uris(&processes);
     for release in [Release::Current, Release::Previous] {
         for index in [2, 0, 1] {
@@ -147,13 +149,13 @@ async fn upgrade_and_roll_back(subnet: u8, is_killed: bool) -> Result<()> {
 #[tokio::test]
 #[ignore = "needs the previous release; run scripts/check-upgrade"]
 async fn upgrade_and_roll_back_each_node_after_a_shutdown() -> Result<()> {
-    upgrade_and_roll_back(8, false).await
+    upgrade_and_roll_back(false).await
 }
 
 #[tokio::test]
 #[ignore = "needs the previous release; run scripts/check-upgrade"]
 async fn upgrade_and_roll_back_each_node_after_a_kill() -> Result<()> {
-    upgrade_and_roll_back(9, true).await
+    upgrade_and_roll_back(true).await
 }
 
 /// That holder has no tokens, so its references break. Its certificates, and its gifts after the restart, work.
@@ -247,7 +249,7 @@ fn list_used_classes(host: &Node) -> Vec<String> {
 #[tokio::test]
 #[ignore = "needs the previous release; run scripts/check-upgrade"]
 async fn giver_of_the_previous_release_introduces_its_recipients_in_its_own_class() -> Result<()> {
-    let [giver, recipient, _] = Process::start_triple([Release::Previous; 3], 210).await?;
+    let [giver, recipient, _] = Process::start_triple([Release::Previous; 3]).await?;
     let (host, peer) = start_class_host(vec![giver.uri.node_id()]).await?;
     let uri = host.publish("peer", &peer.select_class("batch").allow_classes(["interactive"]))?;
     run_scenarios(&Node::builder().start().await?, &[giver.uri.clone(), recipient.uri.clone(), uri], &Scenario::ALL)
@@ -259,7 +261,7 @@ async fn giver_of_the_previous_release_introduces_its_recipients_in_its_own_clas
 #[tokio::test]
 #[ignore = "needs the previous release; run scripts/check-upgrade"]
 async fn recipient_of_the_previous_release_passes_its_class_on_only_as_a_trusted_giver() -> Result<()> {
-    let (processes, node) = (Process::start_triple([Release::Previous; 3], 211).await?, Node::builder().start().await?);
+    let (processes, node) = (Process::start_triple([Release::Previous; 3]).await?, Node::builder().start().await?);
     let peers = try_join_all(processes.iter().map(|process| node.connect::<PeerRef>(&process.uri))).await?;
     for is_trusted in [false, true] {
         let givers = std::iter::once(node.id()).chain(is_trusted.then(|| processes[0].uri.node_id()));

@@ -22,8 +22,9 @@ use crate::{Address, Config, ConfigError, Interceptor, Node, NodeId, NodeKey, Ob
 
 /// Partitions divide the connections equally, and a small share would be used unevenly.
 const MIN_CONNECTIONS_PER_PARTITION: usize = 32;
-/// systemd closes the sockets that it has stored only a moment after it is told to.
-const STORED_PORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A stopped node's port stays bound while another process has its descriptors: a child between `fork` and `exec`, or
+/// systemd until it has processed the request to close them.
+const BIND_TIMEOUT: Duration = Duration::from_secs(3);
 const BIND_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// The options of a [`Node`].
@@ -113,7 +114,7 @@ impl NodeBuilder {
         Self { key: Some(key), ..self }
     }
 
-    /// Listens on `address`, for both UDP and TCP.
+    /// Listens on `address`, for both UDP and TCP. If it is in use, [`start`](Self::start) waits up to 3 s for it.
     ///
     /// A node that does not listen can call others and receive calls from them, but cannot be dialled, so references to
     /// its objects cannot be handed to third nodes.
@@ -326,8 +327,7 @@ impl NodeBuilder {
     ) -> Result<Sockets, StartError> {
         let max_partitions = (max_connections / MIN_CONNECTIONS_PER_PARTITION).clamp(1, self.config.max_partitions);
         let (partition_count, platform) = (runtime.thread_count.min(max_partitions), &runtime.platform);
-        let may_be_stored = persistence.is_some() && platform.can_store_handover(0);
-        let deadline = runtime.now() + if may_be_stored { STORED_PORT_TIMEOUT } else { Duration::ZERO };
+        let deadline = runtime.now() + BIND_TIMEOUT;
         let mut result = match descriptors.filter(|descriptors| !descriptors.is_empty()) {
             Some(descriptors) => adopt_sockets(descriptors, partition_count, &self.config),
             None => loop {

@@ -1,5 +1,8 @@
 //! A peer filter that accepts the peers of a trusted giver.
 
+#[path = "support/address.rs"]
+mod address;
+
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -121,7 +124,7 @@ async fn restoration_keeps_the_giver_on_both_sides() -> Result<()> {
         let builder = Node::builder().listen(address).key(key.clone()).state_directory(directory.path());
         builder.object_loader(|node, _| async move { std::io::Result::Ok(Some(OutputRef::new(&node, ()))) })
     };
-    let shard = create_shard(([127, 78, 0, 1], 0).into()).start().await?;
+    let shard = create_shard(address::allocate_address()).start().await?;
     let uri = shard.publish("output", &shard.host_persistent(1.into(), OutputRef::new(&shard, ()))?)?;
     let worker = trust_giver(create_builder(), scheduler.id()).start().await?;
     let gift = give_output(&scheduler, scheduler.connect(&uri).await?, &worker).await?;
@@ -217,7 +220,7 @@ async fn successors_admit_the_holders_and_the_unredeemed_gifts_of_a_trusted_give
         anyhow::Ok(trust_giver(builder, scheduler.id()).start().await?)
     };
     let start_worker = || trust_giver(create_builder(), scheduler.id()).start();
-    let mut shard = start_shard(([127, 78, 0, 2], 0).into()).await?;
+    let mut shard = start_shard(address::allocate_address()).await?;
     let output = shard.host_persistent(1.into(), OutputRef::new(&shard, ()))?;
     let uri = shard.publish("output", &output.allow_classes(["interactive"]))?;
     let (output, worker) =

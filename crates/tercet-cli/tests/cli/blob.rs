@@ -214,7 +214,8 @@ fn refuse_invalid_input_and_keep_the_existing_file() {
     fixture.run_command(&["host", "input"]).expect_failure(2, "--listen");
     fixture.call_service(&["echo", r#"{"value": {"$blob": "-"}}"#]).expect_failure(2, "regular file");
 
-    let host = Host::start(&fixture, &["--listen", "127.0.0.1:0", "--save-uri", "blob.uri"]);
+    let address = crate::address::allocate_address().to_string();
+    let host = Host::start(&fixture, &["--listen", &address, "--save-uri", "blob.uri"]);
     let fetch = |arguments: &[&str]| fixture.run_command(&[&["fetch", "-o", "output"], arguments].concat());
     fetch(&["@blob.uri", "--hash", &"0".repeat(64), "--json"]).expect_failure(1, "invalid_blob");
     fetch(&["@blob.uri", "--max-length", "6"]).expect_failure(1, "has 7 bytes");
@@ -222,7 +223,7 @@ fn refuse_invalid_input_and_keep_the_existing_file() {
     fetch(&["@service.uri"]).expect_failure(2, "not a blob");
     fixture.run_command(&["fetch", "@blob.uri", "-o", "missing/output"]).expect_failure(2, "cannot create");
     host.stop();
-    fetch(&["@blob.uri", "--connect-timeout", "300ms"]).expect_failure(3, "127.0.0.1");
+    fetch(&["@blob.uri", "--connect-timeout", "300ms"]).expect_failure(3, &address);
     assert_eq!(fixture.read_file("output"), "original");
 }
 

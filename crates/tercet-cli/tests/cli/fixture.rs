@@ -169,7 +169,7 @@ impl Fixture {
     pub fn start() -> Self {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let key = NodeKey::generate();
-        let builder = Node::builder().name("shard-3").key(key.clone()).listen("127.0.0.1:0".parse().unwrap());
+        let builder = Node::builder().name("shard-3").key(key.clone()).listen(crate::address::allocate_address());
         let node = runtime.block_on(builder.start()).unwrap();
         let fixture = Self { node, total: Arc::default(), directory: TempDir::new().unwrap(), runtime };
 

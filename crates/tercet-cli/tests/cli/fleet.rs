@@ -25,7 +25,7 @@ impl Shard for Duration {
 /// Starts shards that the fixture's node holds references to, and writes their administration URIs to `shards.txt`.
 fn start_shards(fixture: &Fixture, slow_delay: Duration) -> (Vec<Node>, Vec<ShardRef>) {
     let start_shard = async |index| {
-        let builder = Node::builder().name(format!("store {index}")).listen("127.0.0.1:0".parse().unwrap());
+        let builder = Node::builder().name(format!("store {index}")).listen(crate::address::allocate_address());
         let node = builder.start().await.unwrap();
         let shard = ShardRef::new(&node, if index == SLOW_INDEX { slow_delay } else { Duration::ZERO });
         let reference = fixture.node.connect(&node.publish("shard", &shard).unwrap()).await.unwrap();

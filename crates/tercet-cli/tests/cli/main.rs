@@ -1,5 +1,7 @@
 //! Runs the `tercet` executable against nodes on the loopback interface.
 
+#[path = "../../../tercet/tests/support/address.rs"]
+mod address;
 mod blob;
 mod call;
 mod fixture;

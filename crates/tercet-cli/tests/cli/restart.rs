@@ -7,6 +7,7 @@ use std::{env, fs};
 use serde_json::json;
 use tercet::{CallInfo, Interceptor, Node, NodeKey, Uri};
 
+use crate::address::allocate_address;
 use crate::fixture::{Fixture, Output};
 
 const ROLE_VARIABLE: &str = "TERCET_TEST_HOST_ROLE";
@@ -38,8 +39,8 @@ impl Interceptor for Exit {
 #[ignore = "the host process of another test"]
 async fn run_host() -> anyhow::Result<()> {
     let Ok(role) = env::var(ROLE_VARIABLE) else { return Ok(()) };
-    let address = Uri::load("doubler.uri").map_or("127.0.0.1:0".into(), |uri| uri.addresses()[0].to_string());
-    let builder = Node::builder().key(NodeKey::load_or_generate("doubler.key")?).listen(address.parse()?);
+    let address = Uri::load("doubler.uri").map_or(Ok(allocate_address()), |uri| uri.addresses()[0].to_string().parse());
+    let builder = Node::builder().key(NodeKey::load_or_generate("doubler.key")?).listen(address?);
     let builder = builder.interceptor(Exit { is_enabled: role == "predecessor" }).state_directory("state");
     let node = builder.object_loader(async |node, _| anyhow::Ok(Some(DoublerRef::new(&node, ())))).start().await?;
     node.publish_administration("admin")?.save("doubler-admin.uri")?;

@@ -166,14 +166,14 @@ async fn operations_on_stopped_node_fail() -> Result<()> {
 
 async fn uri_survives_restart_and_references_do_not() -> Result<()> {
     let client = start_node().await;
-    let builder = create_builder().key(NodeKey::from_bytes([7; 32]));
+    let builder = create_builder().key(NodeKey::from_bytes([7; 32])).listen(allocate_address());
     let host = builder.clone().start().await?;
     let text = format!(" {}\r\n", publish_server(&host).expose());
     let before: ServiceRef = client.connect(&text.parse()?).await?;
     before.append(1).await?;
     host.shutdown().await;
 
-    let host = builder.listen(host.local_address().unwrap()).start().await?;
+    let host = builder.start().await?;
     publish_server(&host);
     assert_eq!(before.closed().await, SHUTDOWN);
     let after: ServiceRef = client.connect(&text.parse()?).await?;

@@ -1,5 +1,7 @@
 //! Tests of the public API on loopback sockets, by topic.
 
+#[path = "../support/address.rs"]
+mod address;
 mod administration;
 mod bad_input;
 mod calls;

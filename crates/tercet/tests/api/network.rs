@@ -1,5 +1,6 @@
 //! Addresses, start-up errors and the connection pool.
 
+use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -69,6 +70,22 @@ async fn wildcard_listener_advertises_interface_addresses() -> Result<()> {
     for address in host.addresses() {
         assert!(matches!(address, Address::Ip(ip) if !ip.ip().is_unspecified() && ip.port() == port), "{address}");
     }
+    Ok(())
+}
+
+/// A child process has copies of a stopped node's descriptors until it calls `exec`.
+#[tokio::test(start_paused = true)]
+async fn start_waits_for_an_address_that_is_still_bound() -> Result<()> {
+    let address = allocate_address();
+    let sockets = (std::net::TcpListener::bind(address)?, std::net::UdpSocket::bind(address)?);
+    let close_sockets = async move {
+        for socket in [OwnedFd::from(sockets.0), sockets.1.into()] {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            drop(socket);
+        }
+    };
+    let (node, ()) = tokio::join!(Node::bind(address), close_sockets);
+    assert_eq!(node?.local_address(), Some(address));
     Ok(())
 }
 

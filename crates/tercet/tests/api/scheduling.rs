@@ -141,7 +141,7 @@ impl Drop for ThreadBlocker {
 /// Runs `test` on a runtime of its own, with a host on two other threads.
 fn run_with_threaded_host(test: impl AsyncFnOnce(Node) -> Result<()>) -> Result<()> {
     let host_runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-    let host = host_runtime.block_on(start_node());
+    let host = host_runtime.block_on(create_builder().listen(allocate_address()).start())?;
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?
@@ -437,7 +437,8 @@ fn offloaded_jobs_do_not_depend_on_the_blocking_pool() -> Result<()> {
         let (_sender, receiver) = std::sync::mpsc::channel::<()>();
         runtime.spawn_blocking(move || receiver.recv());
         runtime.block_on(async {
-            let client = start_node_with(Config { max_offload_threads, ..create_config() }).await;
+            let builder = create_builder().config(Config { max_offload_threads, ..create_config() });
+            let client = builder.listen(allocate_address()).start().await?;
             let hosts = join_all((0..60).map(|_| start_node())).await;
             let uris: Vec<_> = hosts.iter().map(publish_server).collect();
             let services: Vec<ServiceRef> = try_join_all(uris.iter().map(|uri| client.connect(uri))).await?;
@@ -455,9 +456,8 @@ fn offloaded_jobs_do_not_depend_on_the_blocking_pool() -> Result<()> {
 
 #[tokio::test]
 async fn node_on_its_own_thread_reports_errors_and_frees_its_port() -> Result<()> {
-    let (host, client) =
-        (create_builder().listen(([127, 0, 0, 1], 0).into()).start_on_thread().await?, start_node().await);
-    let address = host.local_address().unwrap();
+    let address = allocate_address();
+    let (host, client) = (create_builder().listen(address).start_on_thread().await?, start_node().await);
     assert_contains(create_builder().listen(address).start_on_thread().await.unwrap_err(), "cannot bind");
     let service: ServiceRef = client.connect(&publish_server(&host)).await?;
     assert_eq!(service.append(7).await?, 1);

@@ -10,6 +10,8 @@ use tercet::{
 };
 use tokio::sync::Semaphore;
 
+pub use crate::address::allocate_address;
+
 /// Detects a hang. It is far longer than any test needs.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 

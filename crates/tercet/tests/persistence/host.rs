@@ -1,11 +1,10 @@
 //! A host process whose counters are files.
 
 use std::io::{self, Read};
-use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use std::sync::atomic::{AtomicU8, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -14,6 +13,8 @@ use tempfile::TempDir;
 use tercet::*;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
+
+pub use crate::address::allocate_address;
 
 const DIRECTORY_VARIABLE: &str = "TERCET_TEST_HOST_DIRECTORY";
 pub const TIMEOUT: Duration = Duration::from_secs(20);
@@ -165,13 +166,6 @@ pub struct Host {
     pub process: Option<Child>,
     directory: TempDir,
     pub uri: Uri,
-}
-
-pub fn allocate_address() -> SocketAddr {
-    static COUNT: AtomicU8 = AtomicU8::new(1);
-    let [_, high, middle, low] = std::process::id().to_be_bytes();
-    ([127, COUNT.fetch_add(1, Relaxed), middle, low.clamp(1, 254)], 7400 + u16::from(high) * 256 + u16::from(low))
-        .into()
 }
 
 impl Host {

@@ -1,6 +1,4 @@
 //! Tests of `docs/persistence.md`, with hosts that are processes and get `SIGKILL`.
-//!
-//! Each host has its own loopback address, which only Linux provides without set-up.
 #![cfg(target_os = "linux")]
 
 /// Asserts that a value matches a pattern, and prints the value if it does not.
@@ -11,6 +9,8 @@ macro_rules! assert_matches {
     }};
 }
 
+#[path = "../support/address.rs"]
+mod address;
 mod directory;
 mod host;
 mod instances;
