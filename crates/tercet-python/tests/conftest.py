@@ -1,9 +1,21 @@
 """Nodes on the loopback interface."""
 
+import ipaddress
+import itertools
+import os
+
 import pytest
 
 import tercet
 from objects import Service
+
+PORTS = itertools.count(10_000)
+
+
+@pytest.fixture
+def fixed_address():
+    """It stays free while its node restarts: no other process has its IP, and its port is not ephemeral."""
+    return f"{ipaddress.IPv4Address('127.64.0.0') + os.getpid()}:{next(PORTS)}"
 
 
 @pytest.fixture

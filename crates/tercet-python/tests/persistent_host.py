@@ -53,7 +53,7 @@ async def main():
     key = tercet.NodeKey.load_or_generate(directory / "host.key")
     loader = load_counter_async if loader_kind == "async" else load_counter
     async with tercet.Node(address, key=key, state_directory=directory / "tercet", object_loader=loader) as node:
-        print(node.addresses[0], node.publish("store", node.host(Store(node))), flush=True)
+        print(node.publish("store", node.host(Store(node))), flush=True)
         asyncio.get_running_loop().add_reader(sys.stdin, os._exit, 1)
         termination = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, termination.set)

@@ -10,6 +10,8 @@ from pathlib import Path
 def build_executable(package: str) -> str:
     """Builds a package of the Rust workspace, and returns the path of its executable."""
     command = ["cargo", "build", "--package", package, "--message-format", "json-render-diagnostics"]
+    # In the workspace's own target directory, Cargo would replace the executable that concurrent Rust tests use.
+    command += ["--target-dir", str(Path(__file__).parents[1] / "target")]
     messages = map(json.loads, subprocess.check_output(command, cwd=Path(__file__).parents[3]).splitlines())
     return next(message["executable"] for message in messages if message.get("executable"))
 

@@ -17,13 +17,13 @@ from tercet._logging import _forward_events
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 
 
-async def test_uri_survives_a_restart_with_a_stored_key(tmp_path, client):
+async def test_uri_survives_a_restart_with_a_stored_key(tmp_path, client, fixed_address):
     path = tmp_path / "node.key"
     tercet.NodeKey.generate().save(path)
     with pytest.raises(FileExistsError):
         tercet.NodeKey.generate().save(path)
 
-    async with tercet.Node("127.0.0.1:0", key=tercet.NodeKey.load(path)) as first:
+    async with tercet.Node(fixed_address, key=tercet.NodeKey.load(path)) as first:
         uri = first.publish("service", first.host(Service()))
     async with tercet.Node(first.addresses[0], key=tercet.NodeKey.parse(path.read_text())) as second:
         with pytest.raises(tercet.BrokenReferenceError, match="publishes no object"):
@@ -106,9 +106,11 @@ async def test_host_refuses_an_unknown_argument_that_must_be_understood(service:
         await echo(value=4, offset=8)
 
 
-async def test_handle_follows_a_host_that_drains_and_restarts(tmp_path: Path, client: tercet.Node) -> None:
+async def test_handle_follows_a_host_that_drains_and_restarts(
+    tmp_path: Path, client: tercet.Node, fixed_address: str
+) -> None:
     key_path, uri_path = tmp_path / "node.key", tmp_path / "service.uri"
-    async with tercet.Node("127.0.0.1:0", key=tercet.NodeKey.load_or_generate(key_path)) as first:
+    async with tercet.Node(fixed_address, key=tercet.NodeKey.load_or_generate(key_path)) as first:
         tercet.save_uri(first.publish("service", first.host(Service())), uri_path)
         handle = client.keep_connected(tercet.load_uri(uri_path))
         service = await handle.ready()

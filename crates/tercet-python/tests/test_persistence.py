@@ -16,15 +16,15 @@ import tercet
 
 
 class HostProcess:
-    def __init__(self, directory, loader_kind):
-        self.directory, self.loader_kind, self.address = directory, loader_kind, "127.0.0.1:0"
+    def __init__(self, directory, loader_kind, address):
+        self.directory, self.loader_kind, self.address = directory, loader_kind, address
         self.start()
 
     def start(self):
         script = Path(__file__).with_name("persistent_host.py")
         command = [sys.executable, script, self.directory, self.address, self.loader_kind]
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-        self.address, self.uri = self.process.stdout.readline().split()
+        (self.uri,) = self.process.stdout.readline().split()
 
     def kill(self):
         with self.process:
@@ -42,8 +42,8 @@ class Value:
 
 
 @pytest.fixture(params=["async", "blocking"])
-def process(request, tmp_path):
-    process = HostProcess(tmp_path, request.param)
+def process(request, tmp_path, fixed_address):
+    process = HostProcess(tmp_path, request.param, fixed_address)
     yield process
     process.kill()
 
@@ -161,12 +161,12 @@ async def test_empty_directory_restores_nothing(process, store):
     assert "state directory" in str(await counter.closed())
 
 
-async def test_blob_survives_a_restart(tmp_path, client):
+async def test_blob_survives_a_restart(tmp_path, client, fixed_address):
     async def load_blob(node, key):
         return await node.host_blob(key.encode())
 
     options = {"key": tercet.NodeKey.generate(), "state_directory": tmp_path, "object_loader": load_blob}
-    async with tercet.Node("127.0.0.1:0", **options) as node:
+    async with tercet.Node(fixed_address, **options) as node:
         blob = await client.connect(node.publish("blob", node.host_persistent("abc", await node.host_blob(b"abc"))))
     async with tercet.Node(node.addresses[0], **options):
         await blob.wait_for_reference_state("healthy")

@@ -35,7 +35,7 @@ async fn restart_during_saves(
     recipient_count: usize,
 ) -> Result<(Vec<Result<(), BlobError>>, u64)> {
     std::fs::write(directory.join("content"), new_content)?;
-    let (host, _) = start_host(directory, ([127, 0, 0, 1], 0).into()).await?;
+    let (host, _) = start_host(directory, allocate_address()).await?;
     let address = host.local_address().expect("it listens");
     let (blob, gate) =
         GatedStorage::host(&Blobs::new(&host, BlobConfig::default()), content, content.len() / 2).await?;
@@ -83,7 +83,7 @@ async fn other_content_after_a_restart_is_refused() -> Result<()> {
 async fn revocation_during_a_restart_fails_the_fetch() -> Result<()> {
     let (directory, content) = (tempfile::tempdir()?, create_content(0, 8 * MIB));
     std::fs::write(directory.path().join("content"), &content)?;
-    let (host, _) = start_host(directory.path(), ([127, 0, 0, 1], 0).into()).await?;
+    let (host, _) = start_host(directory.path(), allocate_address()).await?;
     let address = host.local_address().expect("it listens");
     let (blob, gate) = GatedStorage::host(&Blobs::new(&host, BlobConfig::default()), &content, MIB).await?;
     let (giver, recipient) = (start_node().await?, start_node().await?);

@@ -118,7 +118,7 @@ async fn upload_from_a_new_client_takes_over_from_one_that_hangs() -> Result<()>
 async fn fetch_from_a_uri_survives_a_restart_of_the_host() -> Result<()> {
     let (recipient, directory, content) = (start_node().await?, tempfile::tempdir()?, create_content(0, LENGTH));
     let (key, path) = (NodeKey::generate(), directory.path().join("blob"));
-    let node = Node::builder().key(key.clone()).listen("127.0.0.1:0".parse()?).start().await?;
+    let node = Node::builder().key(key.clone()).listen(allocate_address()).start().await?;
     let (blob, _gate) = GatedStorage::host(&Blobs::new(&node, BlobConfig::default()), &content, LENGTH * 3 / 4).await?;
     let save = RunningSave::start(recipient.fetch_uri(&node.publish("blob", &blob)?), &path);
     save.wait_for_bytes(LENGTH / 4).await?;

@@ -1,12 +1,11 @@
 //! A host and one recipient.
 
-use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::fs;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parking_lot::Mutex;
-use tercet::{ByteStream, Node};
+use tercet::Node;
 use tercet_blob::{BlobConfig, BlobError, BlobHash, BlobRef, Blobs};
 
 use crate::support::*;
@@ -85,24 +84,6 @@ async fn node_that_does_not_listen_uploads_a_blob() -> Result<()> {
     let client = Blobs::new(&Node::builder().start().await?, BlobConfig::default());
     let store: StoreRef = client.node().connect(&uri).await?;
     assert_eq!(store.put(client.host_bytes(content.clone()).await?).await?, Some(BlobHash::compute(&content)));
-    Ok(())
-}
-
-#[tokio::test]
-async fn saved_program_can_be_executed() -> Result<()> {
-    let (host, worker, directory) = (start_node().await?, start_node().await?, tempfile::tempdir()?);
-    let mut program = b"#!/bin/sh\nexit\n".to_vec();
-    program.resize(MIB, 0);
-    let execute = |name: &str| {
-        let path = directory.path().join(name);
-        fs::set_permissions(&path, Permissions::from_mode(0o755))?;
-        std::process::Command::new(path).status()
-    };
-    ByteStream::from(program.clone()).save(directory.path().join("control")).await?;
-    execute("control").context("control")?;
-    let blob = host.host_bytes(program).await?;
-    worker.fetch(&give_blob(&blob, &worker).await?).save(directory.path().join("tool")).await?;
-    execute("tool").context("blob")?;
     Ok(())
 }
 

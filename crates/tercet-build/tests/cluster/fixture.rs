@@ -1,7 +1,9 @@
 use std::{
     fs,
+    net::Ipv4Addr,
     ops::Range,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU32, Ordering},
     time::Duration,
 };
 
@@ -51,10 +53,23 @@ impl Fixture {
     pub async fn start_commands(shard_count: u16, directory: TempDir, create_command: fn(&str) -> Command) -> Self {
         let [shard_count, worker_count, scheduler_count] = [shard_count, 2, 1].map(|count| count.try_into().unwrap());
         let size = ClusterSize { shard_count, worker_count, scheduler_count };
-        let cluster = Cluster::start(directory.path(), size, create_command).await.unwrap();
+        let listen_option = format!("--listen={}:0", allocate_loopback_ip());
+        let add_listen_option = |role: &str| {
+            let mut command = create_command(role);
+            command.arg(&listen_option);
+            command
+        };
+        let cluster = Cluster::start(directory.path(), size, add_listen_option).await.unwrap();
         wait_for_repair(&load_shard_uris(&cluster)).await;
         Self { client: connect_client(&cluster).await, cluster, directory }
     }
+}
+
+/// Returns an address that no other test uses, so that no other test's node takes the port of one that is down.
+pub fn allocate_loopback_ip() -> Ipv4Addr {
+    static NEXT_INDEX: AtomicU32 = AtomicU32::new(1);
+    let offset = (std::process::id() % 4096) << 9 | NEXT_INDEX.fetch_add(1, Ordering::Relaxed);
+    Ipv4Addr::from_bits(Ipv4Addr::new(127, 32, 0, 0).to_bits() + offset)
 }
 
 pub fn create_command(role: &str) -> Command {

@@ -1,6 +1,6 @@
 //! An error is not absence, and one node's failure costs only that node.
 
-use std::{fs, net::TcpListener, os::unix::fs::MetadataExt, path::Path, process::Stdio, time::Duration};
+use std::{fs, os::unix::fs::MetadataExt, path::Path, process::Stdio, time::Duration};
 
 use futures_util::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
@@ -26,12 +26,7 @@ async fn requests_wait_for_a_shard_that_restarts() {
     }
     cluster.shards[0].send_signal(Signal::KILL).unwrap();
     let restart_shard = async {
-        // Meanwhile, a new node of another test must not take the shard's port.
-        let address = load_uris(&list_uri_files(&cluster.shards)).unwrap()[0].addresses()[0].to_string();
-        wait_until(|| TcpListener::bind(&address).is_ok()).await;
-        let listener = TcpListener::bind(&address);
         tokio::time::sleep(Duration::from_secs(4)).await;
-        drop(listener);
         cluster.shards[0].restart().await.unwrap();
     };
     let (blobs, contents, records, write, ()) = tokio::join!(

@@ -325,9 +325,9 @@ async fn command_that_hides_a_refused_fork_reports_a_lack_of_resources() {
     }
 }
 
-/// Gives a worker 75 MiB beyond its reserve.
+/// Gives a worker 75 MiB beyond its reserve. `$4` is its directory.
 const SMALL_DISK_SCRIPT: &str = r#"exec unshare --map-root-user --mount sh -ec '
-    mkdir -p "$3/tercet-jobs"; mount -t tmpfs -o size=100m tmpfs "$3/tercet-jobs"; exec "$@"' sh "$@""#;
+    mkdir -p "$4/tercet-jobs"; mount -t tmpfs -o size=100m tmpfs "$4/tercet-jobs"; exec "$@"' sh "$@""#;
 
 /// An [`Assignment`] of a job without files, whose references the worker does not need.
 #[derive(Serialize, Deserialize)]

@@ -1,7 +1,6 @@
 //! A job is repeated after each outage, and on other nodes than the one that has failed it.
 
 use std::{
-    net::TcpListener,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -26,18 +25,10 @@ use crate::{fixture::*, shards::load_shard_uris};
 
 /// Kills the processes of `roles`, and restarts them after 5 s.
 async fn inject_outage(roles: &mut [&mut Vec<Process>]) {
-    let mut listeners = Vec::new();
     for role in &*roles {
         role.iter().for_each(|process| process.send_signal(Signal::KILL).unwrap());
     }
-    // Meanwhile, a new node of another test must not take these ports.
-    for uri in roles.iter().flat_map(|role| load_uris(&list_uri_files(role)).unwrap()) {
-        let address = uri.addresses()[0].to_string();
-        wait_until(|| TcpListener::bind(&address).is_ok()).await;
-        listeners.push(TcpListener::bind(&address));
-    }
     sleep(Duration::from_secs(5)).await;
-    drop(listeners);
     for process in roles.iter_mut().flat_map(|role| role.iter_mut()) {
         process.restart().await.unwrap();
     }
