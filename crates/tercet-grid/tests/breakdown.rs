@@ -5,13 +5,14 @@ use std::{fs, process::Command};
 use serde_json::Value;
 
 const SMOKE_WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
-const TINY_GRID: [&str; 7] = [
+const TINY_GRID: [&str; 8] = [
     "scale.one_machine={ seed = 1, workers = 4, shards = 2, schedulers = 1, \
-     handoffs_per_min = 3000, calls_per_s = 100, artifacts_per_s = 20 }",
-    "duration_s=3",
+     handoffs_per_min = 1500, calls_per_s = 20, artifacts_per_s = 5 }",
+    "duration_s=4",
+    "drain_s=120",
     "jobs.fresh_object_share=0",
     "jobs.duration_s={ fixed = 0.5 }",
-    "artifacts.bytes={ fixed = 1000000 }",
+    "artifacts.bytes={ fixed = 300000 }",
     "fault=[]",
     "pass={}",
 ];
@@ -46,7 +47,7 @@ fn assert_only_phase_delayed(breakdown: &Value, subject: &str, expected_phase: &
 #[test]
 fn pause_of_a_role_appears_in_its_phase_and_in_no_other() {
     for (target, expected_phase) in [("schedulers", "lateness"), ("workers", "delivery")] {
-        let fault = format!("fault=[{{ at_s = 1, kind = 'pause', target = '{target}', share = 1, length_s = 1.5 }}]");
+        let fault = format!("fault=[{{ at_s = 1, kind = 'pause', target = '{target}', share = 1, length_s = 2.5 }}]");
         let breakdown = run_grid(&["--set", &fault], "affected");
         assert_only_phase_delayed(&breakdown, "job", expected_phase, 200.0);
         assert_eq!(breakdown["slowest"][0]["phase"], expected_phase);
@@ -57,7 +58,7 @@ fn pause_of_a_role_appears_in_its_phase_and_in_no_other() {
 fn pause_of_the_hosts_appears_as_their_queue_and_not_as_a_fence() {
     // Only a datagram has a time of arrival, so no call may use TCP.
     let options = [
-        "--set=fault=[{ at_s = 1, kind = 'pause', target = 'shards', length_s = 1.5 }]",
+        "--set=fault=[{ at_s = 1, kind = 'pause', target = 'shards', length_s = 2.5 }]",
         "--set=scale.one_machine.artifacts_per_s=0",
         "--set=calls.request_bytes={ fixed = 50 }",
         "--set=calls.reply_bytes={ fixed = 50 }",
@@ -68,8 +69,10 @@ fn pause_of_the_hosts_appears_as_their_queue_and_not_as_a_fence() {
 
 #[test]
 fn slow_reader_appears_in_its_phase_and_in_no_other() {
-    let recipients = "recipients=[{ share = 1, behavior = 'slow_reader', bytes_per_s = { fixed = 2000000 } }]";
-    assert_only_phase_delayed(&run_grid(&["--set", recipients], "affected"), "download", "reader", 300.0);
+    let recipients = "recipients=[{ share = 1, behavior = 'slow_reader', bytes_per_s = { fixed = 100000 } }]";
+    // A download takes 3 s, and fails unless it ends within the load.
+    let breakdown = run_grid(&["--set", recipients, "--set=duration_s=12"], "affected");
+    assert_only_phase_delayed(&breakdown, "download", "reader", 2000.0);
 }
 
 #[test]

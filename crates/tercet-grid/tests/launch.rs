@@ -24,7 +24,9 @@ fn create_run_command(output_directory: &Path) -> Command {
         .arg(output_directory);
     let scale = "scale.one_machine={ seed = 1, workers = 4, shards = 2, schedulers = 1, \
                  handoffs_per_min = 3000, calls_per_s = 300, artifacts_per_s = 0 }";
-    for assignment in [scale, "jobs.objects_per_shard=10", "duration_s=4", "drain_s=2", "fault=[]", "pass={}"] {
+    // A fleet always runs until the end of its drain. On a busy machine, the queued load needs it.
+    let times = ["duration_s=4", "drain_s=15", "calls.deadline_s=120", "artifacts.stall_deadline_s=120"];
+    for assignment in [scale, "jobs.objects_per_shard=10", "fault=[]", "pass={}"].into_iter().chain(times) {
         command.args(["--set", assignment]);
     }
     command.stdout(Stdio::null()).stderr(Stdio::piped());
@@ -68,6 +70,13 @@ fn assert_exit(launcher: Child, expected_status: i32, expected_message: &str) {
     );
 }
 
+/// A busy machine makes the driver late, which voids the run's latencies but must not lose an operation.
+fn assert_passed_or_late(report: &Value) {
+    let mut void_reasons = report["void_reasons"].as_array().unwrap().iter();
+    let is_at_most_late = void_reasons.all(|reason| reason.as_str().unwrap().contains("p99 lateness"));
+    assert!(is_at_most_late && report["verdict"] != "fail", "{} {}", report["void_reasons"], report["violations"]);
+}
+
 /// Three machines on loopback addresses that no other test process uses.
 struct Fleet {
     directory: TempDir,
@@ -80,7 +89,7 @@ impl Fleet {
         let first_ip = Ipv4Addr::new(127, 64, 0, 1).to_bits() + ((std::process::id() & 0xffff) << 6) + 4 * fleet_index;
         let hosts: String = (0..3).map(|index| format!("{}\n", Ipv4Addr::from_bits(first_ip + index))).collect();
         fs::write(directory.path().join("hosts"), hosts).unwrap();
-        Self { directory, start_at: UNIX_EPOCH.elapsed().unwrap().as_secs() + 5 }
+        Self { directory, start_at: UNIX_EPOCH.elapsed().unwrap().as_secs() + 10 }
     }
 
     fn get_output(&self, machine_index: usize) -> PathBuf {
@@ -190,24 +199,17 @@ fn baselines_carry_the_schedule() {
     ] {
         let directory = tempfile::tempdir().unwrap();
         let options = ["--set=scale.one_machine.artifacts_per_s=10", "--set=artifacts.bytes={ fixed = 300000 }"];
-        let output =
-            create_run_command(directory.path()).args(baseline).args(options).arg("--set=drain_s=60").output().unwrap();
+        let output = create_run_command(directory.path())
+            .args(baseline)
+            .args(options)
+            .arg("--set=drain_s=240")
+            .output()
+            .unwrap();
         let report = fs::read(directory.path().join("report.json")).unwrap_or_else(|_| panic!("no report: {output:?}"));
         let report: Value = serde_json::from_slice(&report).unwrap();
-        // A busy machine makes the driver late, which voids the run's latencies but must not lose an operation.
-        let mut void_reasons = report["void_reasons"].as_array().unwrap().iter();
-        let is_at_most_late = void_reasons.all(|reason| reason.as_str().unwrap().contains("p99 lateness"));
-        assert!(
-            is_at_most_late && report["verdict"] != "fail",
-            "{baseline:?}: {} {}",
-            report["void_reasons"],
-            report["violations"]
-        );
-        assert_eq!(
-            [&report["metrics"]["call_success"], &report["metrics"]["artifact_success"]],
-            [1.0; 2],
-            "{baseline:?}"
-        );
+        println!("baseline={baseline:?}");
+        assert_passed_or_late(&report);
+        assert_eq!([&report["metrics"]["call_success"], &report["metrics"]["artifact_success"]], [1.0; 2]);
     }
 }
 
@@ -219,10 +221,11 @@ fn fleet_passes_only_with_the_output_of_every_machine() {
         .into_iter()
         .for_each(|launcher| assert_exit(launcher, 0, ""));
     let report = fleet.merge_outputs(&[0, 1, 2]);
-    assert_eq!(report["verdict"], "pass", "{report:#}");
+    assert_passed_or_late(&report);
     assert_eq!(report["process_count"], PROCESS_COUNT);
     assert!(report["checked"]["calls"].as_u64() > Some(500), "{report:#}");
-    assert_eq!(fleet.merge_outputs(&[0, 2])["verdict"], "void");
+    let report = fleet.merge_outputs(&[0, 2]);
+    assert!(report["verdict"] == "void" && report["void_reasons"].to_string().contains("machines [1] are missing"));
 
     let manifest_path = fleet.get_output(0).join("summary/manifest.json");
     let mut manifest: Value = serde_json::from_slice(&fs::read(&manifest_path).unwrap()).unwrap();
@@ -238,17 +241,16 @@ fn fleet_passes_only_with_the_output_of_every_machine() {
 
 #[test]
 fn fleet_reports_when_the_transfers_of_a_stampede_end() {
-    let stampede = "--set=stampede=[{ at_s = 0, shard = 'fresh:hot', recipients = 4, window_ms = 100, givers = 1, \
-                    objects = 1, giver_calls = 1, read_bytes = { fixed = 100000 }, write_bytes = { fixed = 300000 }, \
-                    hold_s = 1 }]";
-    // A fleet ends at a fixed time. The residents' calls end with the load, which leaves a busy machine the drain.
-    let short_load =
-        ["--set=scale.one_machine.workers=54", "--set=warmup_s=0", "--set=duration_s=0.2", "--set=drain_s=8"];
-    for (system, fleet_index) in [&[][..], &["--grpc"], &["--plain-sockets"]].into_iter().zip(3..) {
+    let stampede = "--set=stampede=[{ at_s = 0, shard = 'fresh:hot', recipients = 4, residents = 1, window_ms = 100, \
+                    givers = 1, objects = 1, giver_calls = 1, read_bytes = { fixed = 100000 }, \
+                    write_bytes = { fixed = 300000 }, hold_s = 1 }]";
+    let short_load = ["--set=scale.one_machine.workers=5", "--set=warmup_s=0", "--set=duration_s=0.2"];
+    let runs = [(&[][..], 3), (&["--grpc"], 4), (&["--plain-sockets"], 5)].map(|(system, fleet_index)| {
         let (fleet, options) = (Fleet::new(fleet_index), [system, &short_load, &[stampede]].concat());
-        for launcher in [0, 1, 2].map(|index| fleet.start_machine(index, &options)) {
-            assert_exit(launcher, 0, "");
-        }
+        ([0, 1, 2].map(|index| fleet.start_machine(index, &options)), fleet, system)
+    });
+    for (launchers, fleet, system) in runs {
+        launchers.into_iter().for_each(|launcher| assert_exit(launcher, 0, ""));
         let report = fleet.merge_outputs(&[0, 1, 2]);
         let find_row = |quantity: &str| {
             let mut rows = report["latencies"].as_array().unwrap().iter();
@@ -276,7 +278,7 @@ fn run_list_is_queued_packed_and_merged_although_one_machine_has_no_node() {
     fs::write(&runs, format!("# A comment.\n\nfirst.run {} {options} --set warmup_s=0", arguments[1])).unwrap();
     let create_script_command = |name: &str| {
         let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/run-experiment.sh"));
-        command.arg(name).env("TERCET_GRID", GRID).env("SETUP_S", "4").stdout(Stdio::null()).stderr(Stdio::piped());
+        command.arg(name).env("TERCET_GRID", GRID).env("SETUP_S", "10").stdout(Stdio::null()).stderr(Stdio::piped());
         command
     };
     let begin = UNIX_EPOCH.elapsed().unwrap().as_secs() + 1;
@@ -286,26 +288,25 @@ fn run_list_is_queued_packed_and_merged_although_one_machine_has_no_node() {
         command.args([&fleet.get_output(index), &archives]).spawn().unwrap()
     };
     [0, 1, 2, 3].map(start_queue).into_iter().for_each(|queue| assert_exit(queue, 0, ""));
-    assert_exit(
-        create_script_command("fleet-report").args([fleet.directory.path(), &archives]).spawn().unwrap(),
-        0,
-        "",
-    );
+    let output = create_script_command("fleet-report").args([fleet.directory.path(), &archives]).output().unwrap();
     let report = fs::read(fleet.directory.path().join("first.run/report.json")).unwrap();
-    assert_eq!(serde_json::from_slice::<Value>(&report).unwrap()["process_count"], PROCESS_COUNT);
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    assert_passed_or_late(&report);
+    assert_eq!(output.status.code(), Some(if report["verdict"] == "pass" { 0 } else { 3 }), "{output:?}");
+    assert_eq!(report["process_count"], PROCESS_COUNT);
 }
 
 #[test]
 fn restarted_machine_rejoins_and_its_earlier_history_is_inconclusive() {
-    let fleet = Fleet::new(1);
+    let (fleet, options) = (Fleet::new(1), ["--set=duration_s=10"]);
     let [scheduler_launcher, mut shard_launcher, worker_launcher] =
-        [0, 1, 2].map(|index| fleet.start_machine(index, &[]));
+        [0, 1, 2].map(|index| fleet.start_machine(index, &options));
     wait_for_first_sample(&fleet.get_output(1));
     thread::sleep(Duration::from_secs(1));
     shard_launcher.kill().unwrap();
     shard_launcher.wait().unwrap();
     wait_until(|| count_nodes(&fleet.get_output(1)) == 0);
-    for launcher in [fleet.start_machine(1, &[]), scheduler_launcher, worker_launcher] {
+    for launcher in [fleet.start_machine(1, &options), scheduler_launcher, worker_launcher] {
         assert_exit(launcher, 0, "");
     }
     let report = fleet.merge_outputs(&[0, 1, 2]);

@@ -16,8 +16,8 @@ const SMALL_STAMPEDE: [&str; 10] = [
     "scale.one_machine.calls_per_s=0",
     "scale.one_machine.artifacts_per_s=0",
     "scale.one_machine.handoffs_per_min=0",
-    "stampede=[{ at_s = 0, shard = 'fresh:hot', recipients = 4, window_ms = 0, givers = 1, objects = 1, \
-     giver_calls = 0, read_bytes = { fixed = 1000000 }, hold_s = 0 }]",
+    "stampede=[{ at_s = 0, shard = 'fresh:hot', recipients = 4, residents = 1, window_ms = 0, givers = 1, \
+     objects = 1, giver_calls = 0, read_bytes = { fixed = 1000000 }, hold_s = 0 }]",
     "fault=[]",
     "pass={}",
 ];

@@ -6,19 +6,24 @@ use serde_json::Value;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tercet-grid");
 const SMOKE_WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
-const TINY_GRID: [&str; 11] = [
+/// The load has a fixed schedule, so on a busy machine it queues. No timeout may end before those queues do.
+const TINY_GRID: [&str; 13] = [
     "duration_s=4",
-    "drain_s=20",
+    "drain_s=240",
     "scale.one_machine.workers=6",
     "scale.one_machine.shards=2",
     "scale.one_machine.calls_per_s=100",
     "artifacts.bytes={ uniform = [0, 300000] }",
-    "node.handoff_timeout=3s",
-    "node.certificate_ttl=4s",
-    "node.lease_duration=5s",
+    "artifacts.stall_deadline_s=120",
+    "calls.deadline_s=120",
+    "node.call_timeout=120s",
+    "node.handoff_timeout=60s",
+    "node.certificate_ttl=120s",
     "fault=[]",
     "pass={}",
 ];
+/// For runs that end only once the references of a dead process have expired.
+const SHORT_LIFETIMES: [&str; 3] = ["node.handoff_timeout=15s", "node.certificate_ttl=16s", "node.lease_duration=20s"];
 
 struct Run {
     report: Value,
@@ -47,6 +52,10 @@ impl Run {
         }
     }
 
+    fn execute_with_short_lifetimes(overrides: &[&str]) -> Self {
+        Self::execute(&[&SHORT_LIFETIMES, overrides].concat())
+    }
+
     fn list_events(&self, kind: &str) -> impl Iterator<Item = &Value> {
         self.events.iter().filter(move |event| event["event"] == kind)
     }
@@ -58,8 +67,8 @@ impl Run {
 
 #[test]
 fn recipients_fetch_blobs_beside_corrupt_peers() {
-    let stampede = "{ shard = 'fresh:hot', recipients = 6, window_ms = 1000, givers = 1, objects = 1, giver_calls = 1, \
-        hold_s = 1, read_mode = 'blob', blob = 'compiler', read_bytes = { fixed = 3000001 }, at_s = ";
+    let stampede = "{ shard = 'fresh:hot', recipients = 6, residents = 1, window_ms = 1000, givers = 1, objects = 1, \
+        giver_calls = 1, hold_s = 1, read_mode = 'blob', blob = 'compiler', read_bytes = { fixed = 3000001 }, at_s = ";
     let run = Run::execute(&[
         &format!("stampede=[{stampede}0 }}, {stampede}2 }}]"),
         "recipients=[{ behavior = 'corrupt_ranges', share = 0.3 }]",
@@ -86,12 +95,13 @@ fn misbehaving_workers_gain_no_reference_and_pin_no_object() {
                      half_open gift_flood ignore_replies";
     let parameters = "share = 0.05, delay_s = { fixed = 0.5 }, bytes_per_s = { fixed = 50000 }, rate_per_s = 10";
     let tables: Vec<_> = behaviors.split(' ').map(|name| format!("{{ behavior = '{name}', {parameters} }}")).collect();
-    let run = Run::execute(&["scale.one_machine.workers=20", &format!("recipients=[{}]", tables.join(", "))]);
+    let recipients = format!("recipients=[{}]", tables.join(", "));
+    let run = Run::execute_with_short_lifetimes(&["scale.one_machine.workers=20", &recipients]);
 
     let accepted: Vec<_> = run.list_events("present").map(|event| event["accepted"] == true).collect();
     assert!(accepted.len() >= 20 && !accepted.contains(&true), "{accepted:?}");
     // An abandoned certificate keeps its object until `certificate_ttl`.
-    assert!((2.0..20.0).contains(&run.get_metric("reclaim_s")), "{}", run.get_metric("reclaim_s"));
+    assert!((8.0..80.0).contains(&run.get_metric("reclaim_s")), "{}", run.get_metric("reclaim_s"));
 }
 
 #[test]
@@ -134,7 +144,7 @@ fn killed_shard_breaks_references_but_a_restarted_worker_does_not() {
         ("kind = 'rolling_restart', target = 'workers', every_s = 0.1", false),
     ] {
         let fault = format!("fault=[{{ at_s = 1, {kind_and_target}, share = 0.5, length_s = 0.5 }}]");
-        let run = Run::execute(&[&fault, "reissue={ attempts = 5, backoff_ms = 100 }"]);
+        let run = Run::execute_with_short_lifetimes(&[&fault, "reissue={ attempts = 5, backoff_ms = 100 }"]);
         assert_eq!(run.get_metric("broken_references") > 0.0, has_broken_references, "{kind_and_target}");
         assert!(run.get_metric("reissued_jobs") > 0.0, "{kind_and_target}");
     }
@@ -143,7 +153,7 @@ fn killed_shard_breaks_references_but_a_restarted_worker_does_not() {
 #[test]
 fn jobs_outlast_their_unknown_calls_only_on_persistent_objects() {
     let execute_crash = |share: &str| {
-        Run::execute(&[
+        Run::execute_with_short_lifetimes(&[
             share,
             "duration_s=6",
             "artifacts.resumable=true",

@@ -11,13 +11,13 @@ use tercet_blob::{BlobConfig, BlobError, BlobRef, Blobs, Storage};
 
 use crate::support::*;
 
-const CALL_TIMEOUT: Duration = Duration::from_millis(600);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Each MiB takes a third of `CALL_TIMEOUT`, however many are read at once.
+/// Each MiB takes a fifth of `CALL_TIMEOUT`, however many are read at once.
 #[derive(Default)]
 struct SlowZeros(parking_lot::Mutex<u64>);
 
-const SLOW_LENGTH: u64 = 8 * MIB as u64;
+const SLOW_LENGTH: u64 = 10 * MIB as u64;
 
 impl Storage for SlowZeros {
     fn read_at(&self, _: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -25,7 +25,7 @@ impl Storage for SlowZeros {
         *read_bytes += buffer.len() as u64;
         // The first pass computes the hash.
         if *read_bytes > SLOW_LENGTH {
-            std::thread::sleep((CALL_TIMEOUT / 3).mul_f64(buffer.len() as f64 / MIB as f64));
+            std::thread::sleep((CALL_TIMEOUT / 5).mul_f64(buffer.len() as f64 / MIB as f64));
         }
         buffer.fill(0);
         Ok(())

@@ -7,9 +7,6 @@ use anyhow::{Context, Result, ensure};
 use super::{AddressChange, NodeIndex, Plan, Role};
 use crate::workload::{Fault, FaultKind, Probe, ProbeKind, RestartMode, Stampede, Target, count_share};
 
-/// Workers that call a stampeded shard throughout the run.
-const RESIDENT_COUNT: usize = 50;
-
 /// A stampede and its nodes. Stampedes with one label have the same `shard` and `residents`.
 #[derive(Clone, Debug)]
 pub struct PlannedStampede {
@@ -76,7 +73,7 @@ impl Plan {
             }
             let (shard, residents) = match self.stampedes.iter().find(|earlier| earlier.spec.shard == spec.shard) {
                 Some(earlier) => (earlier.shard, earlier.residents.clone()),
-                None => (self.add_nodes(Role::Shard, 1).start, self.add_residents(&spec.shard, index)),
+                None => (self.add_nodes(Role::Shard, 1).start, self.add_residents(&spec, index)),
             };
             let candidates = self.workers.clone().filter(|worker| residents.binary_search(worker).is_err());
             let recipients = self.shuffle_nodes(candidates, "recipients", index)[..spec.recipients as usize].to_vec();
@@ -87,15 +84,15 @@ impl Plan {
         Ok(())
     }
 
-    /// Returns the residents of the stampeded shard `shard_name`, in ascending order.
-    fn add_residents(&mut self, shard_name: &str, stampede_index: u64) -> Vec<NodeIndex> {
-        let stampedes = self.workload.stampedes.iter().filter(|stampede| stampede.shard == shard_name);
+    /// Returns the residents of the shard of `spec`, in ascending order.
+    fn add_residents(&mut self, spec: &Stampede, stampede_index: u64) -> Vec<NodeIndex> {
+        let stampedes = self.workload.stampedes.iter().filter(|stampede| stampede.shard == spec.shard);
         let recipient_count = stampedes.map(|stampede| stampede.recipients).max().unwrap_or(0);
         let spare_count = self.scale.workers.saturating_sub(recipient_count) as usize;
         let candidates = self.workers.clone().filter(|&worker| self.get_behavior(worker).is_none());
         let mut residents = self.shuffle_nodes(candidates, "residents", stampede_index);
-        residents.truncate(RESIDENT_COUNT.min(spare_count));
-        residents.extend(self.add_nodes(Role::Worker, (RESIDENT_COUNT - residents.len()) as u32));
+        residents.truncate(spare_count.min(spec.residents as usize));
+        residents.extend(self.add_nodes(Role::Worker, spec.residents - residents.len() as u32));
         residents.sort_unstable();
         residents
     }

@@ -245,6 +245,9 @@ pub struct Stampede {
     /// `fresh:LABEL`. Stampedes with one label share the shard and its residents.
     pub shard: String,
     pub recipients: u32,
+    /// The workers that call the shard throughout the run. The first stampede of a label decides.
+    #[serde(default = "get_default_resident_count")]
+    pub residents: u32,
     pub window_ms: f64,
     pub givers: u32,
     pub objects: u32,
@@ -407,6 +410,10 @@ display_as_serialized!(ScaleName, Behavior, FaultKind);
 pub fn count_share(share: f64, node_count: usize) -> usize {
     // The tolerance keeps a product such as 0.07 * 100 = 7.000000000000001 at 7.
     (share * node_count as f64 - 1e-9).ceil() as usize
+}
+
+fn get_default_resident_count() -> u32 {
+    50
 }
 
 fn get_one() -> f64 {

@@ -72,7 +72,7 @@ impl Workload {
 
     fn validate_stampede(&self, stampede: &Stampede) -> Result<()> {
         ensure!(!stampede.get_label().is_empty(), "`shard` is {:?}; expected \"fresh:LABEL\"", stampede.shard);
-        check_numbers!(stampede, 1.0, MAX_COUNT, [recipients, givers, objects]);
+        check_numbers!(stampede, 1.0, MAX_COUNT, [recipients, residents, givers, objects]);
         check_numbers!(stampede, 0.0, MAX_SECONDS, [window_ms, hold_s, giver_calls]);
         check_distributions!(stampede, 0.0, MAX_STREAM_BYTES, [read_bytes, write_bytes]);
         self.validate_blob(stampede)?;
