@@ -1,6 +1,8 @@
 //! Planned restarts in which no process fails after the pause has begun.
 
-use std::os::unix::fs::PermissionsExt;
+use std::collections::BTreeSet;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use tercet::*;
@@ -10,14 +12,18 @@ use crate::host::*;
 
 pub const CLEAN_REPORT: &str = "incoming_call_count: 0, outgoing_call_count: 0, stream_count: 0";
 
-/// Returns the inodes of the UDP sockets on the host's address.
-pub fn list_socket_inodes(host: &Host) -> Vec<u64> {
-    let Address::Ip(std::net::SocketAddr::V4(address)) = host.uri.addresses()[0] else { panic!("expected IPv4") };
-    let expected = format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port());
-    let table = std::fs::read_to_string("/proc/net/udp").unwrap();
-    let rows = table.lines().map(|line| Vec::from_iter(line.split_whitespace()));
-    let inodes = rows.filter(|fields| fields[1] == expected).map(|fields| fields[9].parse().unwrap());
-    std::collections::BTreeSet::from_iter(inodes).into_iter().collect()
+/// Returns the inodes of the host's UDP sockets. `/proc/net/udp` would skip rows while other sockets close.
+pub fn list_socket_inodes(host: &Host) -> BTreeSet<u64> {
+    let is_udp_socket = |path: &PathBuf| {
+        let mut name = [0; 32];
+        rustix::fs::getxattr(path, "system.sockprotoname", &mut name).is_ok() && name.starts_with(b"UDP")
+    };
+    let entries = std::fs::read_dir(format!("/proc/{}/fd", host.process.as_ref().unwrap().id().unwrap())).unwrap();
+    entries
+        .map(|entry| entry.unwrap().path())
+        .filter(is_udp_socket)
+        .map(|path| path.metadata().unwrap().ino())
+        .collect()
 }
 
 #[tokio::test]

@@ -77,15 +77,24 @@ async fn gift_is_not_restored_if_its_revoker_would_no_longer_work() {
     }
 }
 
-#[tokio::test]
-async fn eviction_ends_earlier_tokens_but_not_later_ones() {
-    let mut host = Host::start("").await;
-    let (node, earlier) = host.open_counter(1).await;
-    host.restart().await;
-    assert_eq!(host.connect(&start_node().await).await.evict(node.id()).await, Ok(Ok(0)));
-    let later = host.connect(&node).await.open(1).await.unwrap();
-    later.ready().await.unwrap();
-    host.restart().await;
-    assert_eq!(read_after_restart(&earlier).await, Err(ReferenceError::Session(SessionError::Evicted)));
-    assert_eq!(read_after_restart(&later).await, Ok(0));
+/// The holder's runtime does not run between the restart and the eviction, so it restores nothing before that.
+#[test]
+fn eviction_ends_earlier_tokens_but_not_later_ones() {
+    let [runtime, holder_runtime] =
+        [(); 2].map(|()| tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap());
+    let mut host = runtime.block_on(Host::start(""));
+    let (node, earlier) = holder_runtime.block_on(host.open_counter(1));
+    runtime.block_on(async {
+        host.restart().await;
+        assert_eq!(host.connect(&start_node().await).await.evict(node.id()).await, Ok(Ok(0)));
+    });
+    let later = holder_runtime.block_on(async {
+        let later = host.connect(&node).await.open(1).await.unwrap();
+        later.ready().await.map(|()| later).unwrap()
+    });
+    runtime.block_on(host.restart());
+    holder_runtime.block_on(async {
+        assert_eq!(read_after_restart(&earlier).await, Err(ReferenceError::Session(SessionError::Evicted)));
+        assert_eq!(read_after_restart(&later).await, Ok(0));
+    });
 }
