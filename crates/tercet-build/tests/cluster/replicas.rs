@@ -184,19 +184,19 @@ async fn one_shard_with_an_earlier_map_decides_nothing() {
     fixture.cluster.shards[2].restart().await.unwrap();
     wait_until(|| fixture.client.shard_map().active_ids().len() == 3).await;
     // A copy for the paused shard would wait in its socket.
-    let text = fixture.select_texts("text", |candidates| candidates[2] == 1).next().unwrap();
+    let [text, absent_text] =
+        ["text", "absent"].map(|prefix| fixture.select_texts(prefix, |candidates| candidates[2] == 1).next().unwrap());
     let digests = [fixture.client.upload_bytes(hash_text(&text), text.into()).await.unwrap().digest];
     // The fixture's client would send the later map.
     node.shutdown().await;
     join_all([0, 2].map(|index| fixture.kill_shard(index))).await;
     fixture.cluster.shards[1].send_signal(Signal::CONT).unwrap();
     let client = Client::connect(&Node::builder().start().await.unwrap(), &uris[1..2], &schedulers).await.unwrap();
-    // If the upload has also tried the paused shard, that one has a copy, and can only answer that the blob exists.
-    match tokio::time::timeout(UNDECIDED_PERIOD / 2, client.find_blobs(&digests)).await {
-        Ok(blobs) => {
-            assert!(blobs.unwrap().contains_key(&digests[0]), "the search has reported a confirmed blob as missing")
-        }
-        Err(_) => check_lookups_are_undecided(&client, digests[0]).await,
+    // The shard cannot tell this blob from one that the later map has confirmed.
+    check_lookups_are_undecided(&client, hash_text(&absent_text)).await;
+    // If the upload has also tried the paused shard, that one has a copy, and can answer that the blob exists.
+    if let Ok(blobs) = tokio::time::timeout(UNDECIDED_PERIOD, client.find_blobs(&digests)).await {
+        assert!(blobs.unwrap().contains_key(&digests[0]), "the search has reported a confirmed blob as missing");
     }
 }
 
