@@ -10,6 +10,8 @@ pip install --quiet --disable-pip-version-check --requirement requirements-dev.t
 cargo fmt --check
 cargo clippy --all-targets -- -D warnings
 maturin develop
+# The tests build these programs too, but a compiler beside them would use up their timeouts.
+(cd tests && python -c 'import scripts; scripts.build_executable("tercet-build"); scripts.build_executable("tercet-cli")')
 
 ruff format --check
 ruff check
