@@ -1,5 +1,7 @@
 //! The public API, on real sockets.
 
+#[path = "../../../tercet/tests/support/address.rs"]
+mod address;
 mod authority;
 mod bad_input;
 mod mesh;

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tercet::{Node, NodeKey, ReferenceError, Remote};
 use tercet_blob::{BlobConfig, BlobError, BlobHash, BlobRef, Blobs};
 
+use crate::address::allocate_address;
 use crate::support::*;
 
 /// Starts the node with the state in `directory`, whose loader hosts the file `content` there.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use tercet::{Node, NodeKey};
 use tercet_blob::{BlobConfig, BlobError, BlobHash, Blobs, remove_expired_partial_files};
 
+use crate::address::allocate_address;
 use crate::support::*;
 
 const LENGTH: usize = 8 * MIB;

@@ -1,10 +1,9 @@
 //! Nodes and content for the tests.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -31,13 +30,6 @@ pub async fn start_node() -> Result<Blobs> {
 
 pub async fn start_node_with(config: BlobConfig) -> Result<Blobs> {
     Ok(Blobs::new(&Node::bind("127.0.0.1:0").await?, config))
-}
-
-/// Returns an address that stays free while its node restarts: no other test has its IP, and its port is not ephemeral.
-pub fn allocate_address() -> SocketAddr {
-    static NEXT_PORT: AtomicU16 = AtomicU16::new(10_000);
-    let ip = Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 0).to_bits() + std::process::id());
-    (ip, NEXT_PORT.fetch_add(1, Relaxed)).into()
 }
 
 /// Hands `blob` off to `recipient`.

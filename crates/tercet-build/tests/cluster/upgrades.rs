@@ -1,13 +1,12 @@
 //! A client of this release works while some shards still run release 0.3.0.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc};
 
-use tercet::{ByteStream, Bytes, Context, Node, NodeBuilder, NodeKey, StartError};
+use tercet::{ByteStream, Bytes, Context, Node, NodeKey};
 use tercet_build::{
     Blob, BuildError, Client, Digest, Record, RecordCopy, ShardOptions,
     shard::{DiskShard, Shard, ShardRef},
 };
-use tokio::time::{Instant, sleep};
 
 use crate::{fixture::*, shards::*};
 
@@ -51,17 +50,6 @@ impl OldShard for RestrictedShard {
     }
 }
 
-/// Waits up to 60 s for the port. A process that another test is starting holds this one's sockets until its `exec`.
-async fn restart_node(builder: NodeBuilder) -> Node {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    loop {
-        match builder.clone().start().await {
-            Err(StartError::Bind { .. }) if Instant::now() < deadline => sleep(Duration::from_millis(10)).await,
-            result => return result.unwrap(),
-        }
-    }
-}
-
 #[tokio::test]
 async fn client_that_is_upgraded_before_the_shards_serves_requests() {
     let (directory, mut hosts, mut uris) = (tempfile::tempdir().unwrap(), Vec::new(), Vec::new());
@@ -88,7 +76,7 @@ async fn client_that_is_upgraded_before_the_shards_serves_requests() {
         }
         node.shutdown().await;
         let address = uris[index].addresses()[0].to_string().parse().unwrap();
-        let node = restart_node(Node::builder().key(key).listen(address)).await;
+        let node = Node::builder().key(key).listen(address).start().await.unwrap();
         let shard = ShardRef::new(&node, DiskShard::open(&node, &path, ShardOptions::default()).unwrap());
         assert_eq!(node.publish("build", &shard).unwrap(), uris[index]);
         new_nodes.push(node);
