@@ -19,6 +19,7 @@ trait Blocker {
     async fn block_briefly(&self);
     async fn block_until_released(&self);
     async fn block_on_call(&self, target: ServiceRef);
+    async fn spawn_task(&self);
 
     async fn download_endlessly(&self) -> ByteStream {
         ByteStream::from_reader(tokio::io::repeat(0))
@@ -37,6 +38,7 @@ trait Blocker {
 struct BlockerState {
     start_count: AtomicUsize,
     is_released: AtomicBool,
+    finished_task_count: Arc<AtomicUsize>,
 }
 
 impl Blocker for BlockerState {
@@ -57,6 +59,11 @@ impl Blocker for BlockerState {
     async fn block_on_call(&self, target: ServiceRef) {
         self.start_count.fetch_add(1, SeqCst);
         tokio::task::block_in_place(|| Handle::current().block_on(target.append_then_wait(0))).unwrap();
+    }
+
+    async fn spawn_task(&self) {
+        let count = self.finished_task_count.clone();
+        tokio::spawn(async move { count.fetch_add(1, SeqCst) });
     }
 }
 
@@ -150,6 +157,23 @@ async fn streams_continue_beside_a_blocking_handler() -> Result<()> {
         call.await?;
     }
     Ok(())
+}
+
+/// K391. It needs one round in which both handlers start in the same time slice.
+#[tokio::test]
+#[should_panic(expected = "the task has waited for the blocking handler")]
+async fn task_of_a_handler_runs_beside_a_later_handler_that_blocks() {
+    let host = BlockerHost::start(Builder::new_multi_thread().worker_threads(2)).await.unwrap();
+    for round in 1..=1000 {
+        host.blocker.spawn_task().detach().unwrap();
+        let call = host.blocker.block_until_released().timeout(Duration::MAX);
+        wait_until(|| host.state.start_count.load(SeqCst) == round).await;
+        let task = wait_until(|| host.state.finished_task_count.load(SeqCst) == round);
+        let result = tokio::time::timeout(Duration::from_secs(1), task).await;
+        host.state.is_released.store(true, SeqCst);
+        call.await.unwrap();
+        result.expect("the task has waited for the blocking handler");
+    }
 }
 
 #[tokio::test]

@@ -623,6 +623,21 @@ fn end_the_drain_of_an_earlier_holder_with_a_cancelled_restart() {
     assert_eq!(cluster.get_state(CALLER, reference), ReferenceState::Healthy);
 }
 
+/// K390.
+#[test]
+#[should_panic(expected = "the withheld call has not run")]
+fn continue_a_withheld_call_before_a_refused_detached_one() {
+    let (mut cluster, reference) = create_cluster();
+    cluster.suspend_holders(true);
+    cluster.start_call(reference, create_call(vec![0]));
+    let refusal = cluster.endpoints[CALLER].reference(reference).start_refusal();
+    cluster.endpoints[CALLER].reference(reference).end_refusal(refusal, false);
+    cluster.hand_over();
+    cluster.run_for(SECOND);
+    cluster.finish_loads();
+    assert_eq!(cluster.list_payloads(), [0], "the withheld call has not run");
+}
+
 /// K236.
 #[test]
 fn leave_the_references_of_a_restarting_holder_to_expire() {
