@@ -1,35 +1,18 @@
 //! The values that the RPC layer exchanges with its driver.
 
 use std::borrow::Cow;
-use std::sync::Arc;
 use std::time::Duration;
 
-use super::ids::{CallId, LocalObjectId, ReferenceId, RequestId, RevokerId};
-use crate::{CallError, ClassId, GiftClasses, Grant, NodeId, ReferenceError, StreamId, Time, Timings};
-
-/// The name of a method, at most 255 bytes.
-pub type MethodName = compact_str::CompactString;
-
-/// A reference to pass, with its restrictions. The sender keeps its own handle.
-#[derive(Clone, Debug)]
-pub struct Gift {
-    /// The sender's reference.
-    pub reference: ReferenceId,
-    /// Restrictions beyond those of the sender's reference.
-    pub grant: Grant,
-    /// The revokers that can end the gift.
-    pub revokers: Vec<RevokerId>,
-    /// Whether the recipient redeems a certificate only at its first use, or after half of its TTL.
-    pub is_lazy: bool,
-    /// Absent if the gift inherits its traffic class.
-    pub classes: Option<Arc<GiftClasses>>,
-}
-
-impl From<ReferenceId> for Gift {
-    fn from(reference: ReferenceId) -> Self {
-        Self { reference, grant: Grant::new(), revokers: Vec::new(), is_lazy: false, classes: None }
-    }
-}
+use super::fork::Fork;
+use super::gift::Gift;
+use super::ids::{CallId, LocalObjectId, MethodName, ReferenceId, RequestId, RevokerId};
+use super::message::MAX_ATTACHMENTS;
+use super::prerequisite::Prerequisite;
+use super::rights::Rights;
+use crate::memory::Permit;
+use crate::{
+    CallError, ClassId, Config, Limit, LimitError, NodeId, ObjectKey, ReferenceError, StreamId, Time, Timings,
+};
 
 /// The condition of a reference, as far as its holder knows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,7 +93,7 @@ pub struct OutgoingCall {
     /// At most 8 KiB that the host receives beside the arguments.
     pub metadata: Box<[u8]>,
     /// Earlier calls on the same reference, without which this one is not executed. A host of release 0.3.0 ignores them.
-    pub prerequisites: Vec<super::Prerequisite>,
+    pub prerequisites: Vec<Prerequisite>,
 }
 
 /// A call whose handler must start now.
@@ -224,7 +207,7 @@ pub enum Event {
         timings: Timings,
     },
     /// A holder has presented a valid restore token.
-    RestoreRequested(Box<super::RestoreRequest>),
+    RestoreRequested(Box<RestoreRequest>),
     /// [`StoredState::poll_write`](crate::StoredState::poll_write) has something to write.
     StateChanged,
     /// The host confirmed a revocation, or can no longer do so.
@@ -234,4 +217,29 @@ pub enum Event {
         /// Whether the host confirmed.
         result: Result<(), ReferenceError>,
     },
+}
+
+pub(super) fn check_message(message: &OutgoingMessage, config: &Config) -> Result<(), LimitError> {
+    Limit::MessageBytes.check(message.payload.len(), config.max_message_bytes)?;
+    Limit::Attachments.check(message.count_gifts() + message.streams.len(), MAX_ATTACHMENTS)
+}
+
+/// A valid token or inherited certificate whose object the driver must provide, through
+/// [`Endpoint::finish_restoration`](crate::Endpoint::finish_restoration).
+#[derive(derive_more::Debug)]
+#[debug("RestoreRequest {{ object_key: {object_key:?}, .. }}")]
+pub struct RestoreRequest {
+    /// The object to load.
+    pub object_key: ObjectKey,
+    pub(super) fork: Fork,
+    pub(super) rights: Rights,
+    /// The request can outlast its export, so it counts as a reference of its own.
+    pub(super) _permit: Permit,
+}
+
+impl RestoreRequest {
+    /// Returns the node that has presented it.
+    pub fn get_holder(&self) -> NodeId {
+        self.fork.holder
+    }
 }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::call_terms::CallTerms;
 use super::certificate::Claims;
 use super::certificate_group::Siblings;
 use super::classes::ClassNames;
@@ -219,13 +218,6 @@ pub(super) struct CallFrame<'a> {
 }
 
 wire_struct!(CallFrame<'a> { reference, method, flags, timeout, made_at, promise, metadata, message, prerequisites = Vec::new() });
-
-impl CallFrame<'_> {
-    #[inline]
-    pub fn decode_terms(&self) -> CallTerms {
-        CallTerms::decode_flags(self.flags, self.timeout, self.message.stream_count > 0)
-    }
-}
 
 /// A receiver ignores the bits that it does not know.
 #[derive(Clone, Copy, Default)]

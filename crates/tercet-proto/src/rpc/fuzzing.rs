@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::certificate_group::{CertificateGroup, Member};
 use super::frame::{ExportFrame, Frame, ImportFrame, encode_with_prefix};
+use super::holder::operations::{delivery, references};
 use super::holder::{ExecutionBound, HeldGroup, State};
 use super::ids::PlaceholderNumber;
 use super::message::Descriptor;
@@ -67,12 +68,13 @@ pub fn can_join_group(first: &Certificate, other: &Certificate) -> bool {
 /// Presents `first` and `others` in one frame, as if a giver had sent them as a group.
 pub fn redeem_group(recipient: &mut Endpoint, first: Certificate, others: Vec<Certificate>) -> Vec<ReferenceId> {
     let tables = &mut recipient.0.tables;
-    let ids =
-        Vec::from_iter((0..=others.len()).map(|_| tables.create_reference(SessionKey::LOOPBACK, State::Promised)));
+    let ids = Vec::from_iter(
+        (0..=others.len()).map(|_| references::create_reference(tables, SessionKey::LOOPBACK, State::Promised)),
+    );
     let siblings = others.into_iter().map(|other| Member::new(other.claims, other.mac)).collect();
     let group =
         Arc::new(HeldGroup { group: CertificateGroup { first, siblings }, references: ids.clone(), giver_id: None });
-    (0..).zip(&ids).for_each(|(index, &id)| tables.set_member(id, group.clone(), index, None));
+    (0..).zip(&ids).for_each(|(index, &id)| references::set_member(tables, id, group.clone(), index, None));
     ids
 }
 
@@ -111,7 +113,9 @@ fn list_promise_gifts(recipient: &Endpoint) -> Vec<(SessionKey, PlaceholderNumbe
     let tables = &recipient.0.tables;
     let gifts = tables.references.iter().filter(|(_, held)| held.handoff.speculation.is_some());
     gifts
-        .filter_map(|(id, held)| held.handoff.placeholder.filter(|_| tables.may_any_run(id, ExecutionBound::None)))
+        .filter_map(|(id, held)| {
+            held.handoff.placeholder.filter(|_| delivery::may_any_run(tables, id, ExecutionBound::None))
+        })
         .collect()
 }
 

@@ -152,3 +152,6 @@ impl ExportAddress {
         Self { session, number: ReferenceNumber(0) }
     }
 }
+
+/// The name of a method, at most 255 bytes.
+pub type MethodName = compact_str::CompactString;

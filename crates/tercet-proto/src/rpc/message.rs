@@ -8,7 +8,7 @@ use crate::error::MAX_ERROR_BYTES;
 use crate::stream::STREAM_OVERHEAD_BYTES;
 use crate::transfer::MAX_UNSCHEDULED_BYTES;
 use crate::wire::{Wire, define_wire_enum, wire_struct};
-use crate::{Certificate, Config, Limit, LimitError, OutgoingMessage, ReferenceError, Time};
+use crate::{Certificate, ReferenceError, Time};
 
 /// A larger payload travels on a channel of its own, so that it delays no other reference.
 pub(super) const MAX_INLINE_BYTES: usize = 66 * KIB;
@@ -139,9 +139,4 @@ pub(super) fn count_descriptor_bytes(descriptors: &[Descriptor]) -> usize {
         _ => 0,
     };
     descriptors.iter().map(count_bytes).sum()
-}
-
-pub(super) fn check_message(message: &OutgoingMessage, config: &Config) -> Result<(), LimitError> {
-    Limit::MessageBytes.check(message.payload.len(), config.max_message_bytes)?;
-    Limit::Attachments.check(message.count_gifts() + message.streams.len(), MAX_ATTACHMENTS)
 }

@@ -1,13 +1,15 @@
 //! References, calls and handoffs, over the reliable channels of links.
 //!
+//! Each module imports only those below it, and the files that are not listed.
+//!
 //! | Module | Owns |
 //! |---|---|
 //! | `endpoint` | The public interface of one partition |
-//! | `partition` | The sessions, the order in which they are served, and the messages between them |
+//! | `partition` | The sessions, and the order in which they are served |
 //! | `session` | What this node and one peer hold of each other |
-//! | `holder` | The application's references, calls and revokers, which can outlive a session or move to another |
-//! | `call_terms` | The state of a call on which its holder and its host agree |
+//! | `holder`, `tables` | The application's references, calls and revokers, which can outlive a session or move to another; a partition's other state, and the messages between sessions |
 //! | `node` | What all partitions share |
+//! | `event` | The values that a driver sees |
 //! | `persistence` | Restore tokens, and the revocations that a state directory keeps |
 //!
 //! An operation changes one table and queues its effects on others. Calls that are made together therefore share
@@ -16,25 +18,36 @@
 //! A partition is its own peer through the loopback session, so local references and the two-party cases of a handoff
 //! follow the same rules as all others.
 
+mod audit;
+mod call_queue;
 mod call_terms;
 mod certificate;
 mod certificate_group;
 mod classes;
 mod endpoint;
 mod event;
+mod fork;
 mod frame;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod gift;
+mod gift_source;
 mod grant;
 mod holder;
 mod ids;
+mod lifecycle;
+mod lock;
 mod message;
 mod node;
+mod number_set;
 mod partition;
 mod persistence;
+mod prerequisite;
+mod rights;
 mod session;
 mod signer;
 mod spare;
+mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -44,18 +57,17 @@ pub use self::endpoint::{
     ConnectionHandle, Deliveries, Endpoint, ReferenceHandle, RequestHandle, StreamHandle, WeakObject,
 };
 pub use self::event::*;
+pub use self::gift::Gift;
+pub use self::gift_source::{ForeignGift, GiftSource};
 pub use self::grant::Grant;
-pub use self::holder::{CallHandle, ForeignGift, GiftSource, Prerequisite};
-pub use self::ids::{CallId, LocalObjectId, ReferenceId, Refusal, RequestId, RevokerId};
-pub use self::partition::{PartitionMessage, Phase, RestartProgress};
+pub use self::holder::CallHandle;
+pub use self::ids::{CallId, LocalObjectId, MethodName, ReferenceId, Refusal, RequestId, RevokerId};
+pub use self::lifecycle::Phase;
+pub use self::partition::RestartProgress;
 pub use self::persistence::{
     HandoverError, HandoverRecord, ObjectKey, ObjectKeyError, StateFileError, StateWrite, StoredState,
     set_file_identity,
 };
-pub use self::session::RestoreRequest;
+pub use self::prerequisite::Prerequisite;
+pub use self::tables::PartitionMessage;
 pub use crate::stream::StreamId;
-
-/// Compares a counter with what a walk of its table has found.
-fn compare_counts<T: PartialEq + std::fmt::Debug>(name: &str, counted: T, actual: T) -> Result<(), String> {
-    if counted == actual { Ok(()) } else { Err(format!("{name}: counted {counted:?}, but found {actual:?}")) }
-}

@@ -8,8 +8,9 @@ mod tests;
 
 use std::time::Duration;
 
-use super::frame::{CallFlags, CallUpdate};
+use super::frame::{CallFlags, CallFrame, CallUpdate};
 use super::ids::DependencyRelease;
+use crate::Config;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct CallTerms {
@@ -158,6 +159,11 @@ impl CallTerms {
             self.caller_state = CallerState::Undecided;
         }
     }
+
+    #[inline]
+    pub fn decode_frame(frame: &CallFrame) -> Self {
+        Self::decode_flags(frame.flags, frame.timeout, frame.message.stream_count > 0)
+    }
 }
 
 /// The encoding in a call's frame.
@@ -288,4 +294,10 @@ impl CallTerms {
             Transfer::Streams => !self.is_expired(),
         }
     }
+}
+
+/// Returns how long a call that must not be dropped may make no progress before it breaks its reference. That
+/// exceeds any pause which its session survives.
+pub(super) fn compute_retention(config: &Config, timeout: Duration) -> Duration {
+    timeout.max(config.call_timeout).saturating_add(crate::timers::compute_session_timeout(config.lease_duration))
 }

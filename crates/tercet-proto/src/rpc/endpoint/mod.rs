@@ -19,10 +19,12 @@ pub use self::persistence::WeakObject;
 pub use self::reference::ReferenceHandle;
 pub use self::request::RequestHandle;
 pub use self::stream::StreamHandle;
+use super::holder::operations::{calls, gifts, references, restorations, revocation};
 use super::holder::{Capability, State};
 use super::node::NodeState;
+use super::partition::Partition;
 use super::partition::giving::{issue_certificate, poll_gift};
-use super::partition::{Partition, Phase, STEP_SIZE, Tables};
+use super::tables::{STEP_SIZE, Tables};
 use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
 use crate::handshake::{Handshakes, LocalNode};
 use crate::io::SessionKey;
@@ -256,40 +258,40 @@ impl Endpoint {
 impl Endpoint {
     /// Starts the lookup of a published object. Calls wait until the host confirms it.
     pub fn connect(&mut self, uri: &Uri) -> ReferenceId {
-        let id = self.0.tables.create_reference(SessionKey::LOOPBACK, State::Promised);
+        let id = references::create_reference(&mut self.0.tables, SessionKey::LOOPBACK, State::Promised);
         self.0.tables.references[id].handoff.capability = Some(Capability::Uri(Box::new(uri.clone())));
-        self.0.tables.start_handoff(id);
+        references::start_handoff(&mut self.0.tables, id);
         id
     }
 
     /// Starts the redemption of a certificate.
     pub fn redeem(&mut self, certificate: Certificate) -> ReferenceId {
-        let id = self.0.tables.create_reference(SessionKey::LOOPBACK, State::Promised);
-        self.0.tables.set_certificate(id, certificate, None, None);
+        let id = references::create_reference(&mut self.0.tables, SessionKey::LOOPBACK, State::Promised);
+        references::set_certificate(&mut self.0.tables, id, certificate, None, None);
         id
     }
 
     /// Creates a reference on which every call fails with `error`.
     pub fn create_broken_reference(&mut self, error: ReferenceError) -> ReferenceId {
-        self.0.tables.create_reference(SessionKey::LOOPBACK, State::Failed(Box::new(error)))
+        references::create_reference(&mut self.0.tables, SessionKey::LOOPBACK, State::Failed(Box::new(error)))
     }
 
     /// Computes a certificate for `recipient`, once the reference is confirmed. It is also pending until
     /// [`ReferenceHandle::poll_host_clock`] is ready.
     pub fn issue_certificate(&mut self, gift: &Gift, recipient: NodeId) -> Poll<Result<Certificate, ReferenceError>> {
-        let gift = self.0.tables.fence_gift(gift.clone());
+        let gift = gifts::fence_gift(&mut self.0.tables, gift.clone());
         // Earlier calls enter the message channel first, so that the wormhole can carry them.
         self.0.run_tasks();
         let route = poll_gift(&mut self.0, &gift);
         let result = route.map(|route| route.and_then(|_| issue_certificate(&mut self.0, &gift, recipient, true)));
-        self.0.tables.release_gift(gift);
+        gifts::release_gift(&mut self.0.tables, gift);
         result.map_ok(|new| new.certificate)
     }
 
     /// Fixes the fence of a gift that another partition will send. With a `recipient`, it also computes the certificate,
     /// so that the gift needs no placeholder if it is soon sent to that node.
     pub fn lend_gift(&mut self, gift: Gift, recipient: Option<NodeId>) -> ForeignGift {
-        let mut foreign = ForeignGift::new(self.0.tables.outbox.partition, self.0.tables.fence_gift(gift));
+        let mut foreign = ForeignGift::new(self.0.tables.outbox.partition, gifts::fence_gift(&mut self.0.tables, gift));
         let Some(recipient) = recipient else { return foreign };
         self.0.run_tasks();
         if let Poll::Ready(Ok(route)) = poll_gift(&mut self.0, &foreign.gift)
@@ -314,12 +316,12 @@ impl Endpoint {
     /// Revokes every gift that names the revoker, including future ones. [`Event::Revoked`] follows within
     /// `handoff_timeout`.
     pub fn revoke(&mut self, id: RevokerId) {
-        self.0.tables.revoke(id);
+        revocation::revoke(&mut self.0.tables, id);
     }
 
     /// Gives up the right to revoke. The gifts stay valid, and a revocation under way completes.
     pub fn release_revoker(&mut self, id: RevokerId) {
-        self.0.tables.release_revoker(id);
+        revocation::release_revoker(&mut self.0.tables, id);
     }
 }
 
@@ -368,11 +370,11 @@ impl Endpoint {
     pub fn publish(&mut self, name: &str, gift: Gift) -> Result<Uri, ReferenceError> {
         self.0.run_tasks();
         gift.classes.as_ref().map(|classes| classes.resolve(self.get_classes())).transpose()?;
-        let (uri, gift) = (self.0.tables.node.create_uri(name), self.0.tables.fence_publication(gift)?);
+        let (uri, gift) = (self.0.tables.node.create_uri(name), gifts::fence_publication(&mut self.0.tables, gift)?);
         let Tables { node, outbox, .. } = &mut self.0.tables;
         let target = super::node::Target::Gift(ForeignGift::new(outbox.partition, gift));
         if let Some(replaced) = node.publications.insert(uri.secret, target) {
-            replaced.release(outbox);
+            outbox.release_target(replaced);
         }
         Ok(uri)
     }
@@ -381,7 +383,7 @@ impl Endpoint {
     pub fn unpublish(&mut self, name: &str) -> bool {
         let target = self.0.tables.node.publications.remove(&self.0.tables.node.create_uri(name).secret);
         let was_published = matches!(target, Some(super::node::Target::Gift(_)));
-        target.into_iter().for_each(|target| target.release(&mut self.0.tables.outbox));
+        target.into_iter().for_each(|target| self.0.tables.outbox.release_target(target));
         was_published
     }
 
@@ -495,7 +497,7 @@ impl Endpoint {
         // An ended session is kept for its certificates.
         let sessions = self.0.sessions.iter().filter(|&(key, _)| key != SessionKey::LOOPBACK);
         for (_, session) in sessions.filter(|(_, session)| session.peer.node_id == node_id) {
-            self.0.tables.node.remove_issuer(session.link.id());
+            self.0.tables.node.issuers.remove(session.link.id());
         }
         self.0.tables.node.inheritance.remove_giver(node_id);
         keys.len()
@@ -541,14 +543,14 @@ impl Endpoint {
         self.0.run_tasks();
         self.0.tables.phase = Phase::Closed;
         let Tables { references, streams, node, outbox, .. } = &mut self.0.tables;
-        node.publications.stop_all().into_iter().for_each(|target| target.release(outbox));
+        node.publications.stop_all().into_iter().for_each(|target| outbox.release_target(target));
         streams.fail_unsent(&StreamError::Broken(ReferenceError::Session(SessionError::LocalShutdown)));
         references.keys().for_each(|id| outbox.schedule_reference(id));
         self.0.update_all_sessions(|session| session.stop_serving());
         self.0.run_tasks();
         self.0.update_all_sessions(|session| session.close(SessionError::Shutdown));
-        self.0.tables.close_restorations();
-        self.0.tables.close_revokers();
+        restorations::close_restorations(&mut self.0.tables);
+        revocation::close_revokers(&mut self.0.tables);
     }
 
     /// Whether, after [`Endpoint::close`], every peer was told or given up on.
@@ -578,6 +580,6 @@ impl Endpoint {
             }
         }
         self.0.audit_pools()?;
-        self.0.tables.audit_calls(&self.0.sessions.list_keys())
+        calls::audit_calls(&self.0.tables, &self.0.sessions.list_keys())
     }
 }

@@ -4,8 +4,9 @@ use std::sync::{Arc, Weak};
 
 use super::Endpoint;
 use crate::io::SessionKey;
+use crate::rpc::holder::operations::gifts;
 use crate::rpc::node::Object;
-use crate::rpc::partition::HolderMessage;
+use crate::rpc::tables::HolderMessage;
 use crate::*;
 
 /// A handle that does not keep its object alive.
@@ -47,7 +48,7 @@ impl Endpoint {
         let tables = &mut self.0.tables;
         match result {
             Ok(id) => {
-                let message = HolderMessage::Fork(tables.fence_gift(id.into()), request.fork, request.rights);
+                let message = HolderMessage::Fork(gifts::fence_gift(tables, id.into()), request.fork, request.rights);
                 tables.outbox.post_to_holder(tables.outbox.partition, message);
             }
             Err(error) => tables.outbox.refuse_fork(request.fork.address, error),

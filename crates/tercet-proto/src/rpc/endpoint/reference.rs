@@ -6,12 +6,15 @@ use std::task::Poll;
 use crate::io::SessionKey;
 use crate::memory::Category::OutgoingCalls;
 use crate::memory::Pool;
+use crate::rpc::event::check_message;
 use crate::rpc::frame::{MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
 use crate::rpc::holder::State;
+use crate::rpc::holder::operations::{calls, capacity, references, restorations, truncation};
 use crate::rpc::ids::Refusal;
-use crate::rpc::message::{MAX_ATTACHMENTS, PREREQUISITE_BYTES, check_message, compute_charge};
-use crate::rpc::partition::{Partition, Task};
+use crate::rpc::message::{MAX_ATTACHMENTS, PREREQUISITE_BYTES, compute_charge};
+use crate::rpc::partition::Partition;
 use crate::rpc::session::{find_interruption, imports};
+use crate::rpc::tables::Task;
 use crate::*;
 
 /// A peer's unsent calls up to this size are charged only by its next bookkeeping, by which most have been sent.
@@ -35,7 +38,7 @@ impl<'a> ReferenceHandle<'a> {
             self.partition.tables.calls.counters.calls_not_executed += 1;
             self.partition.discard_message(&call.message);
         })?;
-        let ids = self.partition.tables.insert_call(self.id, call, charge);
+        let ids = calls::insert_call(&mut self.partition.tables, self.id, call, charge);
         let peer = self.partition.tables.references[self.id].peer;
         let Partition { sessions, tables, .. } = self.partition;
         if sessions.get(peer).is_some_and(|session| tables.now < session.peer.interrupted_until) {
@@ -59,13 +62,17 @@ impl<'a> ReferenceHandle<'a> {
             return Poll::Ready(());
         }
         let has_memory = self.check_memory(peer, 0).is_ok();
-        if self.partition.tables.poll_capacity(self.id, has_memory) { Poll::Ready(()) } else { Poll::Pending }
+        if capacity::poll_capacity(&mut self.partition.tables, self.id, has_memory) {
+            Poll::Ready(())
+        } else {
+            Poll::Pending
+        }
     }
 
     /// Gives up one handle. Calls that were made on the reference are still delivered.
     pub fn release(&mut self) {
         self.partition.limit_queued_references();
-        self.partition.tables.release_reference(self.id);
+        references::release_reference(&mut self.partition.tables, self.id);
     }
 
     /// Returns the source of the reference's gifts, unless this node hosts the object. It pays from the second gift on.
@@ -92,7 +99,7 @@ impl<'a> ReferenceHandle<'a> {
 
     /// Starts the handoff of a lazy gift.
     pub fn activate(&mut self) {
-        self.partition.tables.activate_reference(self.id);
+        references::activate_reference(&mut self.partition.tables, self.id);
     }
 
     /// Returns whether the host has confirmed the reference, or why it is broken.
@@ -102,7 +109,7 @@ impl<'a> ReferenceHandle<'a> {
 
     /// Pending while a certificate waits for a restoration or a reading of the host's clock. [`Event::ReferenceChanged`] follows.
     pub fn poll_host_clock(&mut self) -> Poll<()> {
-        self.partition.tables.expedite_restoration(self.id);
+        restorations::expedite_restoration(&mut self.partition.tables, self.id);
         let reference = &self.partition.tables.references[self.id];
         let is_waiting = reference.awaits_host_clock || reference.is_restoring || reference.import.withholds_gifts;
         if is_waiting && reference.error().is_none() { Poll::Pending } else { Poll::Ready(()) }
@@ -179,7 +186,12 @@ impl<'a> ReferenceHandle<'a> {
     pub fn end_refusal(&mut self, Refusal(position): Refusal, is_read: bool) {
         match self.partition.tables.references.get_mut(self.id) {
             Some(reference) if is_read => reference.calls.unread_drop_count -= 1,
-            _ => self.partition.tables.truncate_reference(self.id, position, ReferenceError::CallDropped),
+            _ => truncation::truncate_reference(
+                &mut self.partition.tables,
+                self.id,
+                position,
+                ReferenceError::CallDropped,
+            ),
         }
     }
 
@@ -201,7 +213,7 @@ impl<'a> ReferenceHandle<'a> {
         check_message(message, &tables.config)?;
         let charge = compute_charge(byte_count, message.count_gifts(), message.streams.len());
         // The `Call` behind a pipeline is usually dropped, so its refusal would break the reference.
-        if let Some(delay) = tables.find_overload(self.id)
+        if let Some(delay) = capacity::find_overload(tables, self.id)
             && !reference.polls_capacity
             && !call.returns_reference
         {

@@ -4,9 +4,10 @@ use std::mem::take;
 use std::task::Poll;
 use std::time::Duration;
 
+use crate::rpc::event::check_message;
 use crate::rpc::frame::ImportFrame;
+use crate::rpc::holder::operations::gifts;
 use crate::rpc::ids::Position;
-use crate::rpc::message::check_message;
 use crate::rpc::partition::{Partition, giving};
 use crate::rpc::session::{ActiveSession, Export};
 use crate::*;
@@ -113,8 +114,11 @@ impl RequestHandle<'_> {
                 self.partition.discard_message(message);
                 result = Err(RequestError::InvalidResult(cause.to_string()));
             } else if message.count_gifts() > 0 {
-                let gifts =
-                    self.partition.tables.fence_gifts(take(&mut message.references), take(&mut message.lent_gifts));
+                let gifts = gifts::fence_gifts(
+                    &mut self.partition.tables,
+                    take(&mut message.references),
+                    take(&mut message.lent_gifts),
+                );
                 // The handler's calls enter the message channel first, so that the wormholes can carry them.
                 self.partition.run_tasks();
                 offers = giving::create_offers(self.partition, self.id.session, gifts, true);

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use super::Endpoint;
 use crate::io::SessionKey;
+use crate::rpc::holder::operations::restorations;
+use crate::rpc::lifecycle::{RestartStage, Suspension};
 use crate::rpc::node::Target;
-use crate::rpc::partition::{Phase, RestartStage, Suspension};
 use crate::rpc::persistence::Origin;
 use crate::*;
 
@@ -141,12 +142,12 @@ impl Endpoint {
             return Err(HandoverError::ClockBehind);
         }
         tables.node.inheritance.insert_issuers(record.issuers);
-        tables.purge_inheritance();
+        restorations::purge_inheritance(tables);
         let deadline = tables.now + PUBLICATION_TIMEOUT.min(tables.config.handoff_timeout / 2);
         for secret in record.publications {
             _ = tables.node.publications.insert(secret, Target::Awaited { deadline, lookups: Vec::new() });
         }
-        tables.expire_publications_at(deadline);
+        restorations::expire_publications_at(tables, deadline);
         self.0.transport.handshakes.insert_tickets(record.tickets);
         Ok(())
     }

@@ -1,11 +1,13 @@
 //! The record of one outgoing call.
 
-use super::budget::Usage;
-use super::{OutgoingGift, Prerequisite, WormholeEnd};
+use super::OutgoingGift;
+use super::execution_bound::ExecutionBound;
+use super::import::WormholeEnd;
 use crate::io::SessionKey;
 use crate::rpc::call_terms::{CallEvent, CallTerms};
 use crate::rpc::ids::Position;
-use crate::rpc::partition::{Outbox, Task};
+use crate::rpc::prerequisite::Prerequisite;
+use crate::rpc::tables::{Outbox, Task};
 use crate::time::Timer;
 use crate::timings::CallClock;
 use crate::{MethodName, ReferenceId, StreamId, Time};
@@ -75,21 +77,6 @@ pub(in crate::rpc) struct Content {
     pub prerequisites: Vec<Prerequisite>,
 }
 
-/// What is known about the calls that were sent on a reference that breaks.
-#[derive(Clone, Copy, PartialEq)]
-pub(in crate::rpc) enum ExecutionBound {
-    /// Any of them may run.
-    None,
-    /// Only those in the session's first message may run, through another copy of it.
-    OnlyFirstMessage,
-    /// Earlier calls have started and will be answered; this one and later ones never run.
-    FirstUnstarted(Position),
-}
-
-impl ExecutionBound {
-    pub const NONE_STARTED: Self = Self::FirstUnstarted(Position(0));
-}
-
 impl Call {
     /// Whether its outcome has yet to be reported.
     pub fn is_pending(&self) -> bool {
@@ -148,4 +135,12 @@ impl Call {
     pub fn deadline(&self) -> Time {
         self.progress_at + self.terms.timeout()
     }
+}
+
+/// The charges of calls without an answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, derive_more::AddAssign, derive_more::SubAssign)]
+pub(in crate::rpc) struct Usage {
+    pub total_bytes: usize,
+    pub unsent_bytes: usize,
+    pub detached_count: usize,
 }

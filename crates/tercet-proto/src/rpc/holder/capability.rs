@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::host_credential::HostGeneration;
 use crate::crypto::Tag;
 use crate::handshake::Credential;
 use crate::identity::Incarnation;
@@ -90,7 +91,7 @@ impl Capability {
 pub(in crate::rpc) enum Origin {
     Publication(Tag),
     Certificate { incarnation: Incarnation, issuer: SessionId, giver: Option<SessionKey>, names_this_node: bool },
-    Restoration(super::HostGeneration),
+    Restoration(HostGeneration),
 }
 
 /// How this node started a session.

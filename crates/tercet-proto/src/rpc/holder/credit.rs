@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::{Import, Reference, State};
+use super::import::{Import, Rank};
+use super::{Reference, State};
 use crate::ReferenceId;
 use crate::config::KIB;
 use crate::handshake::SessionInfo;
@@ -22,17 +23,6 @@ pub(in crate::rpc) struct SessionCredit {
     wait_count: u64,
     /// Something has changed that may let the first waiter proceed.
     is_wake_due: bool,
-}
-
-/// The order in which waiting imports get their session's credit.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Rank {
-    is_unopened: bool,
-    /// Heavy imports yield to the others, so that they cannot keep all of the credit.
-    is_heavy: bool,
-    /// A small call does not wait behind a large one.
-    size_class: u32,
-    sequence: u64,
 }
 
 impl SessionCredit {

@@ -3,14 +3,18 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use super::budget::CapacityWait;
 use super::call_list::CallList;
-use super::credit::Rank;
-use super::{Capability, DeferredGift, RestoreToken};
+use super::host_credential::RestoreToken;
+use super::import::Import;
+use super::{Capability, DeferredGift};
 use crate::io::SessionKey;
 use crate::lazy_box::LazyBox;
+use crate::rpc::classes::AnnouncedClasses;
 use crate::rpc::frame::IssuedCertificates;
-use crate::rpc::ids::{PlaceholderNumber, Position, Route};
+use crate::rpc::gift_source::SourceState;
+use crate::rpc::ids::{Fence, PlaceholderNumber, Route};
+use crate::rpc::lock::lock;
+use crate::rpc::signer::{Signer, Subject};
 use crate::time::Timer;
 use crate::timings::HandoffClock;
 use crate::{GiftSource, NodeId, ObjectId, ReferenceError, ReferenceId, Time};
@@ -61,38 +65,6 @@ pub(in crate::rpc) struct Reference {
     pub polls_capacity: bool,
     pub(super) capacity_wait: Option<CapacityWait>,
     pub(super) timer: Timer,
-}
-
-/// What a reference has done in the session of its route. Each new route starts with a new one.
-#[derive(Default)]
-pub(in crate::rpc) struct Import {
-    /// The session counts it as one that awaits its `Confirm`.
-    pub is_unconfirmed: bool,
-    /// The session was established before the import was created.
-    pub is_session_reused: bool,
-    /// The index of its traffic class at the host, once it is confirmed.
-    pub class_index: u8,
-    /// The end of the last frame that a gift depends on.
-    pub wormhole_end: WormholeEnd,
-    /// The position that the host gives to the next call.
-    pub next_position: Position,
-    pub certificates: IssuedCertificates,
-    /// While the host is restarting: the calls from this position on wait for its successor.
-    pub flush_end: Position,
-    /// A gift waits for that successor.
-    pub withholds_gifts: bool,
-    /// Its part of the session's credit.
-    pub(super) used_bytes: usize,
-    /// Present while its next call waits for the session's credit.
-    pub(super) rank: Option<Rank>,
-}
-
-/// A point in a session's message channel.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(in crate::rpc) struct WormholeEnd {
-    pub offset: u64,
-    /// An upper bound on the unacknowledged bytes of calls before it.
-    pub call_bytes: u16,
 }
 
 #[derive(Default)]
@@ -207,4 +179,87 @@ impl Reference {
     pub fn capability(&self) -> Option<&Capability> {
         self.handoff.capability.as_ref().filter(|_| matches!(self.state, State::Waiting) && self.route.is_none())
     }
+
+    /// Publishes `fence` if it is that of every gift until the next call. The host must have all earlier frames.
+    pub fn publish_gift_source(
+        &self,
+        fence: Fence,
+        signer: &Arc<Signer>,
+        subject: Subject,
+        classes: &AnnouncedClasses,
+    ) {
+        if let Some(source) = self.gift_source.as_ref().filter(|_| self.find_idle_fence() == Some(fence)) {
+            let mut state = lock(&source.state);
+            (state.fence, state.selectable_classes) = (Some(fence), classes.clone());
+            state.route.get_or_insert_with(|| (signer.clone(), subject));
+        }
+    }
+
+    /// Takes over the source's counts, so that its unsent gifts can be handled like any others.
+    #[inline]
+    pub fn adopt_shared_gifts(&mut self) {
+        self.update_gift_source(|_| {});
+    }
+
+    /// Must precede any change of the next gift's fence.
+    #[inline]
+    pub fn withdraw_gift_source(&mut self) {
+        self.update_gift_source(|state| state.fence = None);
+    }
+
+    /// Must precede any use of the final count of the certificates, other than for the release of the last handle.
+    #[inline]
+    pub fn close_gift_source(&mut self) {
+        self.update_gift_source(|state| {
+            (state.fence, state.route, state.estimated_at) = (None, None, None);
+            state.route_number = state.route_number.wrapping_add(1);
+        });
+    }
+
+    /// Compares the source with the reference.
+    pub fn audit_gift_source(&self) -> Result<(), String> {
+        let Some(state) = self.gift_source.as_ref().map(|source| lock(&source.state)) else { return Ok(()) };
+        if state.fence.is_some() && state.fence != self.find_idle_fence() {
+            return Err(format!("a gift source has the outdated fence {:?}", state.fence));
+        }
+        let number = self.route.filter(|_| self.is_confirmed()).map(|route| route.number);
+        match &state.route {
+            Some((_, subject)) if number != Some(subject.reference) => {
+                Err("a gift source has an outdated route".into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn find_idle_fence(&self) -> Option<Fence> {
+        let is_idle =
+            self.is_confirmed() && !self.is_restoring && self.import.next_position == self.calls.next_position;
+        self.calls.find_idle_fence().filter(|_| is_idle)
+    }
+
+    #[inline]
+    fn update_gift_source(&mut self, change: impl FnOnce(&mut SourceState)) {
+        let Some(mut state) = self.gift_source.as_ref().map(|source| lock(&source.state)) else { return };
+        change(&mut state);
+        let (unsent_count, own) = (std::mem::take(&mut state.unsent_count), &mut self.import.certificates);
+        let IssuedCertificates { count, last_expiry } = std::mem::take(&mut state.certificates);
+        *own = IssuedCertificates { count: own.count + count, last_expiry: own.last_expiry.max(last_expiry) };
+        self.gift_count += unsent_count;
+        self.handle_count += unsent_count as usize;
+    }
+
+    /// Whether it outlasts its session. One that has broken from some position on has nothing to restore.
+    #[inline]
+    pub fn is_restorable(&self) -> bool {
+        self.token.is_some()
+            && matches!(self.state, State::Confirmed { is_open: true })
+            && self.calls.truncation.is_none()
+    }
+}
+
+/// The calls whose answers a holder without capacity waits for.
+#[derive(PartialEq)]
+pub(super) enum CapacityWait {
+    Reference,
+    Peer,
 }

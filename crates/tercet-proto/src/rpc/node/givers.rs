@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-use super::lock;
 use crate::NodeId;
+use crate::rpc::lock::lock;
 
 /// For each peer, one entry for each session that has a giver.
 #[derive(Default)]

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use super::{NodeState, Rights, lock};
+use super::NodeState;
 use crate::crypto::{self, Secret};
 use crate::identity::Incarnation;
 use crate::memory::Quota;
 use crate::rpc::certificate::Claims;
 use crate::rpc::frame::NumberBlock;
-use crate::rpc::persistence::{IssuerEntry, RevokerName, TokenClaims};
+use crate::rpc::lock::lock;
+use crate::rpc::persistence::{IssuerEntry, TokenClaims};
+use crate::rpc::rights::{RevokerName, Rights};
 use crate::{Config, Grant, Limit, NodeId, ObjectKey, ReferenceError, SessionError, Time};
 
 #[derive(Default)]

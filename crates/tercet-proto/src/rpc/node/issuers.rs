@@ -4,11 +4,12 @@ use std::sync::Mutex;
 
 use rustc_hash::FxHashMap;
 
-use super::{NodeState, lock};
 use crate::crypto::{self, BoxedSecret, Secret};
+use crate::identity::Incarnation;
 use crate::memory::Quota;
 use crate::rpc::certificate::Claims;
 use crate::rpc::ids::SessionAddress;
+use crate::rpc::lock::lock;
 use crate::{NodeId, ReferenceError, SessionId, Time};
 
 /// A session whose peer holds a confirmed reference, and so can issue certificates.
@@ -19,20 +20,28 @@ pub(in crate::rpc) struct Issuer {
     pub quota: Quota,
 }
 
-pub(super) type Issuers = Mutex<FxHashMap<SessionId, (Issuer, BoxedSecret)>>;
+pub(in crate::rpc) struct Issuers {
+    host: NodeId,
+    incarnation: Incarnation,
+    entries: Mutex<FxHashMap<SessionId, (Issuer, BoxedSecret)>>,
+}
 
-impl NodeState {
-    pub fn insert_issuer(&self, id: SessionId, issuer: Issuer, key: &Secret) {
-        lock(&self.issuers).insert(id, (issuer, crypto::box_secret(key)));
+impl Issuers {
+    pub(super) fn new(host: NodeId, incarnation: Incarnation) -> Self {
+        Self { host, incarnation, entries: Mutex::default() }
     }
 
-    pub fn remove_issuer(&self, id: SessionId) {
-        lock(&self.issuers).remove(&id);
+    pub fn insert(&self, id: SessionId, issuer: Issuer, key: &Secret) {
+        lock(&self.entries).insert(id, (issuer, crypto::box_secret(key)));
+    }
+
+    pub fn remove(&self, id: SessionId) {
+        lock(&self.entries).remove(&id);
     }
 
     /// Returns `None` if the session's certificates are void, or it can have issued none.
     pub fn find_certificate_key(&self, id: SessionId) -> Option<(Secret, Issuer)> {
-        lock(&self.issuers).get(&id).map(|(issuer, key)| (***key, issuer.clone()))
+        lock(&self.entries).get(&id).map(|(issuer, key)| (***key, issuer.clone()))
     }
 
     /// Authenticates a certificate. Its issuer's session judges the expiry and the serial.
@@ -44,7 +53,7 @@ impl NodeState {
         now: Time,
     ) -> Result<Issuer, ReferenceError> {
         match self.find_issuer(presenter, claims) {
-            Ok((issuer, expected)) if crypto::is_equal(&expected, mac) && claims.object.host == self.id => Ok(issuer),
+            Ok((issuer, expected)) if crypto::is_equal(&expected, mac) && claims.object.host == self.host => Ok(issuer),
             Ok(_) => Err(ReferenceError::InvalidCertificate),
             // A key is forgotten once its certificates have expired.
             Err(ReferenceError::InvalidCertificate) if claims.expiry() <= now => {
@@ -59,10 +68,10 @@ impl NodeState {
         if claims.recipient != presenter {
             return Err(ReferenceError::WrongRecipient);
         }
-        if claims.object.incarnation != self.local.incarnation {
+        if claims.object.incarnation != self.incarnation {
             return Err(ReferenceError::HostRestarted);
         }
-        let entries = lock(&self.issuers);
+        let entries = lock(&self.entries);
         let (issuer, key) = entries.get(&claims.issuer).ok_or(ReferenceError::InvalidCertificate)?;
         Ok((issuer.clone(), claims.compute_mac(key)))
     }

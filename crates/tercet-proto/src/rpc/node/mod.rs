@@ -5,25 +5,23 @@ mod inheritance;
 mod issuers;
 mod objects;
 mod publications;
-mod rights;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 pub(super) use self::inheritance::InheritedGift;
 pub(super) use self::issuers::Issuer;
 pub(super) use self::objects::{Object, Objects};
 pub(super) use self::publications::{Publications, Target, compute_lookup_proof, compute_publication_id};
-pub(super) use self::rights::{GroupMembers, RevocationGroup, Rights};
 use super::frame::CredentialIdentifier;
-use super::partition::Restart;
+use super::lifecycle::Restart;
 use crate::handshake::{Authorization, LocalNode};
 use crate::memory::Quota;
 use crate::rpc::persistence::CredentialClaims;
 use crate::wire::Wire;
 use crate::{ClassTable, NodeId, ReferenceError, StoredState, Time, Uri};
-use std::time::Duration;
 
 /// The handshakes of all returning holders share one class of the admission queue.
 const RESTORATION_CLASS: u64 = u64::MAX;
@@ -33,7 +31,7 @@ pub(super) struct NodeState {
     pub name: OnceLock<String>,
     pub classes: ClassTable,
     pub objects: Objects,
-    issuers: issuers::Issuers,
+    pub issuers: issuers::Issuers,
     pub givers: givers::Givers,
     pub inheritance: inheritance::Inheritance,
     pub publications: Publications,
@@ -49,14 +47,14 @@ pub(super) struct NodeState {
 
 impl NodeState {
     pub fn new(local: Arc<LocalNode>, classes: ClassTable) -> Self {
-        let (name, objects, issuers, publications, stored_state, has_imports, session_count) = Default::default();
+        let (name, objects, publications, stored_state, has_imports, session_count) = Default::default();
         let quota = Quota::new(&local.config);
         Self {
             id: local.key.id(),
             name,
             classes,
             objects,
-            issuers,
+            issuers: issuers::Issuers::new(local.key.id(), local.incarnation),
             givers: Default::default(),
             inheritance: Default::default(),
             publications,
@@ -126,7 +124,7 @@ impl NodeState {
                 create_authorization(key, u128::from_be_bytes(id) as u64, None)
             }
             CredentialIdentifier::Certificate(claims) => {
-                let (giver, key) = match self.find_issuer(initiator, &claims) {
+                let (giver, key) = match self.issuers.find_issuer(initiator, &claims) {
                     Err(ReferenceError::HostRestarted) => self.inheritance.find_issuer(&claims)?,
                     result => result.map(|(issuer, key)| (issuer.node_id, key)).ok()?,
                 };
@@ -153,9 +151,4 @@ impl NodeState {
     pub fn needs_givers(&self) -> bool {
         self.stored_state.get().is_some() || self.local.lock_filter().is_some()
     }
-}
-
-/// No critical section of this module can panic halfway through a change.
-pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-use super::lock;
 use crate::crypto::{self, Secret, Tag};
-use crate::rpc::partition::{HolderMessage, Outbox};
-use crate::rpc::session::Fork;
+use crate::rpc::fork::Fork;
+use crate::rpc::lock::lock;
 use crate::{ForeignGift, NodeId, ReferenceError, SessionError, Time};
 
 /// A peer that releases its waiting lookups could otherwise add any number.
@@ -15,7 +14,7 @@ const MAX_WAITING_LOOKUPS: usize = 65_536;
 #[derive(Default)]
 pub(in crate::rpc) struct Publications(Mutex<BTreeMap<Tag, (Secret, Target)>>);
 
-/// What a lookup finds. One that is removed must be [released](Target::release).
+/// What a lookup finds. One that is removed must be passed to `Outbox::release_target`.
 #[must_use]
 pub(in crate::rpc) enum Target {
     Gift(ForeignGift),
@@ -26,21 +25,6 @@ pub(in crate::rpc) enum Target {
     },
     /// A node that has stopped keeps its secrets, so that it tells a valid URI from an invalid one.
     Stopped,
-}
-
-impl Target {
-    /// Releases the gift, or repeats the lookups.
-    pub fn release(self, outbox: &mut Outbox) {
-        match self {
-            Self::Gift(gift) => outbox.release_foreign_gift(gift),
-            Self::Awaited { lookups, .. } => {
-                for (id, fork) in lookups {
-                    outbox.post_to_holder(outbox.partition, HolderMessage::Lookup(id, fork));
-                }
-            }
-            Self::Stopped => {}
-        }
-    }
 }
 
 impl Publications {

@@ -3,15 +3,19 @@
 use std::task::Poll;
 
 use super::offers::OfferList;
-use super::{HolderMessage, Partition, SessionMessage, routing};
+use super::{Partition, routing};
 use crate::io::SessionKey;
+use crate::rpc::fork::Fork;
 use crate::rpc::frame::ImportFrame;
-use crate::rpc::holder::{DeferredGift, FencedGift, Offer, OutgoingGift, Recipient};
+use crate::rpc::gift::FencedGift;
+use crate::rpc::holder::operations::gifts;
+use crate::rpc::holder::{DeferredGift, Offer, OutgoingGift, Recipient};
 use crate::rpc::ids::Route;
 use crate::rpc::message::{Descriptor, MAX_WORMHOLES};
-use crate::rpc::node::Rights;
-use crate::rpc::session::{ActiveSession, Context, Fork, imports};
+use crate::rpc::rights::Rights;
+use crate::rpc::session::{ActiveSession, Context, imports};
 use crate::rpc::signer::NewCertificate;
+use crate::rpc::tables::{HolderMessage, SessionMessage};
 use crate::{Features, ForeignGift, NodeId, ReferenceError, ReferenceId};
 
 /// More certificates exceed the initial window, and the recipient can redeem none before it has them all.
@@ -31,7 +35,7 @@ pub(in crate::rpc) fn create_offers(
             OutgoingGift::Own(gift) => ForeignGift::new(partition.tables.outbox.partition, gift),
             OutgoingGift::Lent(gift) => gift,
         });
-        gifts.for_each(|gift| partition.tables.release_outgoing_gift(gift));
+        gifts.for_each(|gift| gifts::release_outgoing_gift(&mut partition.tables, gift));
         return Vec::from_iter(first.map(|gift| Offer::Fork { gift: gift.into(), object_number: 0 }));
     };
     let recipient = Recipient { session: partition.tables.outbox.create_address(key), node_id: peer.node_id };
@@ -55,7 +59,7 @@ pub(in crate::rpc) fn create_offers(
 
 /// Returns the route of a gift's reference, once that is confirmed and a certificate would have the right date.
 pub(in crate::rpc) fn poll_gift(partition: &mut Partition, gift: &FencedGift) -> Poll<Result<Route, ReferenceError>> {
-    let route = std::task::ready!(partition.tables.poll_gift(gift))?;
+    let route = std::task::ready!(gifts::poll_gift(&partition.tables, gift))?;
     let Some(session) = partition.sessions.get(route.session) else { return Poll::Ready(Ok(route)) };
     let (is_restarting, is_time_unverified) = (session.peer.is_restarting(), session.link.is_peer_time_unverified());
     let withhold = |session: &mut ActiveSession| imports::withhold_gift(&mut session.context, gift);
@@ -79,7 +83,7 @@ pub(super) fn resolve_deferred_gifts(partition: &mut Partition, id: ReferenceId)
     for DeferredGift { gift, recipient, placeholder, promise } in std::mem::take(&mut *reference.deferred_gifts) {
         let reference = &partition.tables.references[id];
         let offer = if promise.is_some() && promise == reference.route && reference.error().is_none() {
-            partition.tables.release_gift(gift);
+            gifts::release_gift(&mut partition.tables, gift);
             Offer::Ready(Descriptor::Promise)
         } else if poll_gift(partition, &gift).is_pending() {
             partition.tables.references[id].deferred_gifts.push(DeferredGift { gift, recipient, placeholder, promise });
@@ -102,7 +106,7 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
     match message {
         HolderMessage::Fork(gift, fork, rights) => {
             fork_local(partition, &gift, fork, &rights);
-            partition.tables.release_gift(gift);
+            gifts::release_gift(&mut partition.tables, gift);
         }
         // Each lookup is a new gift, which the partition that holds the published reference makes.
         HolderMessage::Lookup(publication, fork) => {
@@ -118,8 +122,8 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
                 Err(error) => outbox.refuse_fork(fork.address, error),
             }
         }
-        HolderMessage::DeferGift(deferred) => partition.tables.defer_gift(partition.tables.outbox.partition, deferred),
-        HolderMessage::ReleaseGift(gift) => partition.tables.release_gift(gift),
+        HolderMessage::DeferGift(deferred) => gifts::store_deferred_gift(&mut partition.tables, deferred),
+        HolderMessage::ReleaseGift(gift) => gifts::release_gift(&mut partition.tables, gift),
         HolderMessage::CloseIdleSession { max_live_count } => {
             _ = routing::close_idle_session(partition, max_live_count)
         }
@@ -200,7 +204,7 @@ fn create_offer(
         (Poll::Ready(Ok(_)), ..) => issue(partition).map(|new| list.describe_certificate(new, lazy_since)),
         (Poll::Ready(Err(error)), ..) => Err(error),
     };
-    partition.tables.release_gift(gift);
+    gifts::release_gift(&mut partition.tables, gift);
     Offer::Ready(descriptor.unwrap_or_else(Descriptor::Broken))
 }
 

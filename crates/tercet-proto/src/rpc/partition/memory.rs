@@ -1,9 +1,10 @@
 //! A partition's part in the node's memory pools.
 
-use super::{Partition, Task};
+use super::Partition;
 use crate::Features;
 use crate::memory::{Category, GRANULE_BYTES, Pool};
-use crate::rpc::compare_counts;
+use crate::rpc::audit::compare_counts;
+use crate::rpc::tables::Task;
 
 impl Partition {
     /// Wakes the sessions of any partition for which memory has become free.

@@ -1,36 +1,31 @@
 //! A set of sessions that one thread serves. It runs the effects that the sessions and the application have queued.
 
-mod bulk_methods;
 pub(super) mod giving;
 mod memory;
-mod message;
 mod offers;
-mod outbox;
 mod packets;
 mod restart;
 mod restoration;
 mod routing;
 mod run_queue;
 mod sessions;
-mod tables;
 
 use std::sync::Arc;
 
-pub use self::message::PartitionMessage;
-pub(super) use self::message::{ExportMessage, HolderMessage, ImportMessage, Revocation, SessionMessage, Task};
-pub(super) use self::outbox::Outbox;
 pub use self::restart::RestartProgress;
-pub(super) use self::restart::{Restart, RestartStage, Suspension};
 use self::sessions::Sessions;
-pub use self::tables::Phase;
-pub(super) use self::tables::{Tables, TimerKey};
 use super::frame::{CallUpdate, ExportFrame};
+use super::holder::operations::{
+    capacity, deadlines, delivery, new_timers, references, restorations, timeouts, truncation,
+};
 use super::holder::{ExecutionBound, State};
 use super::ids::CallName;
-use super::node::{NodeState, Rights};
+use super::node::NodeState;
+use super::rights::Rights;
 use super::session::{
     ActiveSession, Context, Exports, Peer, Session, StreamOwner, imports, interrupt_call, interrupt_stream,
 };
+use super::tables::{Outbox, Tables, Task, TimerKey};
 use crate::handshake::SessionInfo;
 use crate::io::SessionKey;
 use crate::link::{LinkHandle, Transport};
@@ -38,9 +33,6 @@ use crate::stream::{StreamContext, Streams};
 use crate::time::find_earliest;
 use crate::*;
 
-/// One `handle_timeout` handles this many timers of sessions and releases of exports. The others stay due, so that other
-/// peers are served in between.
-pub(super) const STEP_SIZE: usize = 64;
 /// Beyond this, each call or release runs up to two queued effects. The latest calls stay unsent, so they can still be changed.
 const MAX_QUEUED_REFERENCES: usize = 32;
 
@@ -125,7 +117,7 @@ impl Partition {
 
     pub fn next_deadline(&mut self) -> Option<Time> {
         let deferral = self.tables.bulk_methods.next_deadline(self.transport.outgoing_scheduler());
-        let arm_at = self.tables.arm_new_timers();
+        let arm_at = new_timers::arm_new_timers(&mut self.tables);
         let (holder_deadline, session_deadline) =
             (self.tables.holder_timers.next_deadline(), self.tables.timers.next_deadline());
         find_earliest([arm_at, holder_deadline, session_deadline, self.transport.next_deadline(), deferral])
@@ -144,7 +136,7 @@ impl Partition {
                 None => break,
             };
         }
-        self.tables.handle_holder_timeouts();
+        timeouts::handle_holder_timeouts(&mut self.tables);
         self.run_tasks();
         self.transport.handle_timeout();
         self.handle_responder_events();
@@ -214,10 +206,10 @@ impl Partition {
             }
             Task::BreakPromise(id, bound) => {
                 self.break_reference(id, ReferenceError::PipelineFailed, bound);
-                self.tables.release_reference(id);
+                references::release_reference(&mut self.tables, id);
             }
             Task::ApplyFallback { id, fallback } => {
-                let Some(route) = self.tables.apply_fallback(id, fallback) else { return };
+                let Some(route) = references::apply_fallback(&mut self.tables, id, fallback) else { return };
                 self.update_context(route.session, |context| context.imports.reassign(route.number, id));
             }
             Task::UpdateCall(id, position, update) => {
@@ -232,7 +224,7 @@ impl Partition {
             }
             Task::InterruptCall(key, id) => _ = self.update_context(key, |context| interrupt_call(context, id)),
             Task::CheckQueuedTransfer(id) => {
-                let Some(channels) = self.tables.list_earlier_channels(id) else { return };
+                let Some(channels) = deadlines::list_earlier_channels(&self.tables, id) else { return };
                 let find_start = |(id, is_payload)| {
                     self.update_stream(id, |streams, context| match is_payload {
                         true => streams.find_timeout_start(context, id),
@@ -240,7 +232,7 @@ impl Partition {
                     })
                 };
                 let progress_at = channels.into_iter().filter_map(find_start).max();
-                self.tables.check_queued_transfer(id, progress_at.unwrap_or(Time::ZERO));
+                deadlines::check_queued_transfer(&mut self.tables, id, progress_at.unwrap_or(Time::ZERO));
             }
             Task::FailStream(id, error) => self.fail_stream(id, *error),
             Task::SetSenderTimeout(id, timeout) => {
@@ -258,11 +250,11 @@ impl Partition {
         if !self.tables.references.contains_key(id) {
             return;
         }
-        self.tables.refuse_calls_behind_break(id);
+        truncation::refuse_calls_behind_break(&mut self.tables, id);
         let reference = &self.tables.references[id];
         // No timer runs after the node has closed, so nothing may be left to one.
         let is_closed = self.tables.phase == Phase::Closed;
-        if is_closed && self.tables.has_sent_pipeline(id) {
+        if is_closed && delivery::has_sent_pipeline(&self.tables, id) {
             // A release would discard those calls. The end of the session, which follows, breaks the reference.
             return;
         } else if is_closed && (reference.error().is_none() || reference.calls.sent().next().is_some()) {
@@ -272,7 +264,12 @@ impl Partition {
                 ExecutionBound::None,
             );
         } else if is_closed && matches!(reference.state, State::Failing(_)) {
-            return self.tables.fail_reference(id, ReferenceError::Session(SessionError::LocalShutdown), Time::MAX);
+            return references::fail_reference(
+                &mut self.tables,
+                id,
+                ReferenceError::Session(SessionError::LocalShutdown),
+                Time::MAX,
+            );
         } else if reference.needs_presentation() {
             routing::present_capability(self, id);
         }
@@ -288,26 +285,31 @@ impl Partition {
         }
         giving::resolve_deferred_gifts(self, id);
         if self.tables.references[id].is_restoring {
-            self.tables.limit_deferred_gifts(id);
+            restorations::limit_deferred_gifts(&mut self.tables, id);
             let reference = &self.tables.references[id];
             if reference.calls.first_unsent().is_some() || reference.gift_count > 0 {
-                self.tables.expedite_restoration(id);
+                restorations::expedite_restoration(&mut self.tables, id);
             }
         }
-        if let Some(error) = self.tables.find_completed_truncation(id) {
+        if let Some(error) = truncation::find_completed_truncation(&self.tables, id) {
             self.break_reference(id, error, ExecutionBound::None);
         }
-        self.tables.wake_reference_waiter(id);
-        self.tables.remove_if_unused(id);
+        capacity::wake_reference_waiter(&mut self.tables, id);
+        references::remove_if_unused(&mut self.tables, id);
     }
 
     #[cold]
     fn break_reference(&mut self, id: ReferenceId, error: ReferenceError, bound: ExecutionBound) {
-        self.tables.end_speculation(id);
+        references::end_speculation(&mut self.tables, id);
         let reference = &self.tables.references[id];
         let Some(route) = reference.route else {
             let is_unknown = reference.is_promise() && bound == ExecutionBound::None;
-            return self.tables.fail_reference(id, error, if is_unknown { Time::MAX } else { Time::ZERO });
+            return references::fail_reference(
+                &mut self.tables,
+                id,
+                error,
+                if is_unknown { Time::MAX } else { Time::ZERO },
+            );
         };
         self.update_context(route.session, |context| imports::fail_import(context, id, error, bound));
     }

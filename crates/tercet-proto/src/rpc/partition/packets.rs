@@ -1,9 +1,10 @@
 //! Finds the session of each packet, handshake event and pool event.
 
-use super::{Partition, Phase, routing};
+use super::{Partition, routing};
 use crate::handshake::{self, ResponderEvent};
 use crate::link::LinkHandle;
 use crate::packet::{DatagramBatch, Header, SealedHeader, Source};
+use crate::rpc::lifecycle::Phase;
 use crate::wire::{Malformed, Wire};
 use crate::{SessionError, SessionId};
 

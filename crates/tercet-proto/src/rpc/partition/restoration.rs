@@ -1,6 +1,7 @@
 //! Finds or starts a session with the successor of a host's process.
 
 use super::{Partition, routing};
+use crate::rpc::holder::operations::restorations;
 use crate::rpc::holder::{Dial, HostGeneration, Origin};
 use crate::rpc::session::imports;
 
@@ -11,7 +12,7 @@ pub(super) fn attempt_restoration(partition: &mut Partition, generation: HostGen
         let is_suspect = |key| partition.sessions.get(key).is_some_and(|session| session.link.is_suspect());
         restoration.suspect_sessions.retain(|&(key, _)| is_suspect(key));
     }
-    if !partition.tables.prune_restoration(generation) {
+    if !restorations::prune_restoration(&mut partition.tables, generation) {
         return;
     }
     // Only the initiator of an idle session closes it promptly.
@@ -43,6 +44,6 @@ pub(super) fn attempt_restoration(partition: &mut Partition, generation: HostGen
                 })
             })
         }
-        _ => partition.tables.retry_restoration(generation, false, |delay| delay),
+        _ => restorations::retry_restoration(&mut partition.tables, generation, false, |delay| delay),
     }
 }

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use super::{HolderMessage, Partition, Phase};
+use super::Partition;
 use crate::handshake::{Agreement, Credential};
 use crate::identity::Incarnation;
 use crate::io::SessionKey;
 use crate::link::Link;
 use crate::memory::Quota;
+use crate::rpc::holder::operations::references;
 use crate::rpc::holder::{Dial, Origin};
+use crate::rpc::lifecycle::Phase;
 use crate::rpc::session::{Context, Peer, Session, SessionState, imports};
+use crate::rpc::tables::HolderMessage;
 use crate::timers::{PROBE_INTERVAL, scale};
 use crate::{Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, log_limited};
 
@@ -32,7 +35,7 @@ pub(super) fn present_capability(partition: &mut Partition, id: ReferenceId) {
     // One handshake serves the restoration and the capability, and has the only ticket.
     if !partition.tables.restorations.entries.is_empty()
         && let Some(host) = partition.tables.references[id].capability().map(|capability| capability.host())
-        && let Some(generation) = partition.tables.take_postponed_restoration(host)
+        && let Some(generation) = partition.tables.restorations.take_postponed(host)
     {
         super::restoration::attempt_restoration(partition, generation);
     }
@@ -46,7 +49,7 @@ pub(super) fn present_capability(partition: &mut Partition, id: ReferenceId) {
         }
         None => match start_session(partition, id) {
             Ok(key) => key,
-            Err(error) => return partition.tables.fail_unrouted(id, error.into()),
+            Err(error) => return references::fail_unrouted(&mut partition.tables, id, error.into()),
         },
     };
     partition.update_context(key, |context| imports::present_capability(context, id));

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use slotmap::{KeyData, SlotMap};
 
-use super::Tables;
 use super::run_queue::RunQueue;
 use crate::io::SessionKey;
 use crate::link::Transport;
 use crate::rpc::session::{ActiveSession, Load, Session, SessionState};
+use crate::rpc::tables::Tables;
 use crate::{ClassId, ClassSet, MAX_CLASSES, NodeId, Time};
 
 /// A session changes only through [`Self::update`].

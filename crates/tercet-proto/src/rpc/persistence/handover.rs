@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use zeroize::Zeroizing;
 
-use super::{ObjectKey, RevokerName, TokenPeriod};
+use super::{ObjectKey, TokenPeriod};
 use crate::crypto::Secret;
 use crate::handshake::TicketEntry;
 use crate::identity::Incarnation;
 use crate::memory::QuotaPath;
 use crate::rpc::classes::StoredClasses;
 use crate::rpc::ids::{DependencyRelease, Fence, Position, ReferenceNumber};
-use crate::rpc::session::NumberSet;
+use crate::rpc::number_set::NumberSet;
+use crate::rpc::rights::RevokerName;
 use crate::wire::{Malformed, Wire, wire_struct};
 use crate::{Grant, NodeId, ReferenceError, RevokerId, SessionId, Time};
 

@@ -5,13 +5,13 @@
 
 use std::collections::HashMap;
 use std::hash::{Hash, RandomState};
+use std::time::Duration;
 
 use hashlink::LinkedHashMap;
 
-use super::WallTime;
-use crate::identity::Incarnation;
+use crate::NodeId;
+use crate::rpc::rights::RevokerName;
 use crate::wire::wire_struct;
-use crate::{NodeId, RevokerId};
 
 /// A full table drops at least this part of its entries, divided by two, since finding them visits all.
 const MIN_GIVER_SHARE_DIVISOR: usize = 64;
@@ -26,17 +26,6 @@ pub(in crate::rpc) struct Stamp {
 }
 
 wire_struct!(Stamp { generation, sequence });
-
-/// Names a revoker in every session of its giver, with every incarnation of the host.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(in crate::rpc) struct RevokerName {
-    pub giver: NodeId,
-    pub incarnation: Incarnation,
-    pub partition: u8,
-    pub id: RevokerId,
-}
-
-wire_struct!(RevokerName { giver, incarnation, partition, id });
 
 /// Ends the tokens of its subject that have an earlier stamp.
 #[derive(Clone, Copy)]
@@ -138,3 +127,6 @@ impl RevocationTable {
         }
     }
 }
+
+/// The time since the Unix epoch.
+pub(super) type WallTime = Duration;

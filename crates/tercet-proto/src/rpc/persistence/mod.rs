@@ -19,19 +19,15 @@ use std::time::Duration;
 pub(super) use self::handover::{BrokenExport, ExportEntry, FenceBound, IssuerEntry, Origin};
 pub use self::handover::{HandoverError, HandoverRecord};
 pub use self::key::{ObjectKey, ObjectKeyError};
-pub(super) use self::log::RevokerName;
-use self::log::{Entry, Stamp};
+use self::log::{Entry, Stamp, WallTime};
 use self::state_file::{Contents, FileEnd, Record};
 pub use self::state_file::{StateFileError, set_file_identity};
 use self::token::StateKeys;
 pub(super) use self::token::{CredentialClaims, MAX_TOKEN_BYTES, TokenClaims, TokenClasses, TokenPeriod};
-use super::node::{GroupMembers, RevocationGroup, Rights, lock};
-use super::partition::Revocation;
+use super::lock::lock;
+use super::rights::{GroupMembers, Revocation, RevocationGroup, RevokerName, Rights};
 use crate::crypto::Secret;
 use crate::{Config, Entropy, NodeId, NodeKey, ReferenceError, SessionError, Time, log_line};
-
-/// The time since the Unix epoch.
-type WallTime = Duration;
 
 /// The file is rewritten once it has this many records more than twice its live entries.
 const MIN_OBSOLETE_RECORDS: usize = 4096;

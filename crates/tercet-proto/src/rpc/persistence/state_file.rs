@@ -3,10 +3,10 @@
 //! It has a header, the file's identity, and then blocks of records. The first block replaces the file atomically, and the others are appended.
 //! The header's committed length rises once a block is durable, which tells an interrupted append from damage.
 
-use super::WallTime;
-use super::log::{Entry, EntryTable, RevocationTable, RevokerName, Stamp};
+use super::log::{Entry, EntryTable, RevocationTable, Stamp, WallTime};
 use crate::NodeId;
 use crate::crypto::{self, TAG_BYTES, Tag};
+use crate::rpc::rights::RevokerName;
 use crate::wire::{Wire, define_wire_enum};
 
 const FORMAT_NAME: &str = "tercet-state";

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce};
 
-use super::log::{RevokerName, Stamp};
-use super::{ObjectKey, WallTime};
+use super::ObjectKey;
+use super::log::{Stamp, WallTime};
 use crate::crypto::{self, Secret, TAG_BYTES, Tag};
 use crate::identity::PERSISTENT_NUMBER_BIT;
 use crate::memory::QuotaPath;
 use crate::rpc::classes::StoredClasses;
+use crate::rpc::rights::RevokerName;
 use crate::wire::{Malformed, Wire, wire_struct};
 use crate::{Grant, NodeId, NodeKey, RevokerId};
 

@@ -5,17 +5,21 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::exports::compute_last_issue;
+use super::load::Load;
 use super::throttle::RETRY_INTERVAL;
-use super::{Context, Exports, Load, SessionState, StreamOwner, imports};
+use super::{Context, Exports, SessionState, StreamOwner, imports};
+use crate::Operation;
 use crate::handshake::SessionInfo;
+use crate::io::SessionKey;
 use crate::lazy_box::LazyBox;
 use crate::link::{Link, LinkEvent};
 use crate::memory::Category;
 use crate::packet::ChannelId;
-use crate::rpc::compare_counts;
+use crate::rpc::audit::compare_counts;
 use crate::rpc::frame::{Frame, split_releases};
+use crate::rpc::holder::operations::{calls, capacity, delivery, restorations};
 use crate::rpc::ids::ReferenceNumber;
-use crate::rpc::partition::{HolderMessage, Phase, Task, TimerKey};
+use crate::rpc::tables::{HolderMessage, Tables, Task, TimerKey};
 use crate::stream::StreamEvent;
 use crate::time::Timer;
 use crate::timers::{INITIAL_TIMEOUT, MIN_ACKNOWLEDGEMENT_WAIT, PROBE_INTERVAL};
@@ -51,7 +55,7 @@ impl ActiveSession<'_> {
                     let error = dial.explain_refusal(incarnation, host_time);
                     imports::refuse_waiters(&mut self.context, incarnation, host_time);
                     if let Some(generation) = imports::find_dialed_generation(&self.context) {
-                        self.context.tables.refuse_restoration(generation, incarnation);
+                        restorations::refuse_restoration(self.context.tables, generation, incarnation);
                     }
                     self.end_link(&error);
                 }
@@ -190,7 +194,7 @@ impl ActiveSession<'_> {
         crate::log_line!(DEBUG, peer = ?self.context.peer.node_id, %error, "session ended");
         let mut last_expiry = self.context.now().min(last_issue) + self.context.config().certificate_ttl;
         if *error == ReferenceError::Session(SessionError::Evicted) {
-            self.context.tables.node.remove_issuer(self.context.link.id());
+            self.context.tables.node.issuers.remove(self.context.link.id());
             last_expiry = Time::ZERO;
         }
         imports::fail_all(&mut self.context, error);
@@ -228,14 +232,14 @@ impl ActiveSession<'_> {
                 || awaits_delivery,
         );
         link.set_may_give(imports.len() > 0);
-        let wake_at = tables.wake_peer_waiters(link.key()).then(|| tables.now + RETRY_INTERVAL);
+        let wake_at = capacity::wake_peer_waiters(tables, link.key()).then(|| tables.now + RETRY_INTERVAL);
         let entry_count = imports.len() + self.exports.len() + self.exports.ledger.len();
         if peer.is_ended() && entry_count == 0 && !self.exports.has_dormant_exports() {
             if link.is_absent() {
                 peer.state = SessionState::Finished;
                 self.disarm_timer();
             }
-            return self.context.tables.node.remove_issuer(self.context.link.id());
+            return self.context.tables.node.issuers.remove(self.context.link.id());
         }
         let flush_at = (!peer.deferred_frames.is_empty()).then(|| tables.now + PROBE_INTERVAL);
         let deadlines =
@@ -334,20 +338,20 @@ impl ActiveSession<'_> {
     #[inline(never)]
     fn handle_stream_event(&mut self, event: StreamEvent<StreamOwner>) {
         let context = &mut self.context;
-        context.tables.record_channel_timings(context.link.key(), &event);
+        record_channel_timings(context.tables, context.link.key(), &event);
         let StreamEvent { id, owner, payload, progress_at, error, .. } = event;
         match owner {
-            StreamOwner::Call(call) => context.tables.remove_channel(call, id, progress_at, &error),
+            StreamOwner::Call(call) => delivery::remove_channel(context.tables, call, id, progress_at, &error),
             StreamOwner::Result(call, message) => {
-                context.tables.remove_channel(call, id, progress_at, &error);
+                delivery::remove_channel(context.tables, call, id, progress_at, &error);
                 let result = match payload {
                     Some(payload) => Ok(IncomingMessage { payload, ..*message }),
                     None => {
-                        context.tables.release_message(*message);
+                        calls::release_message(context.tables, *message);
                         Err(CallError::OutcomeUnknown(explain_lost_result(error)))
                     }
                 };
-                context.tables.end_call(call, result);
+                calls::end_call(context.tables, call, result);
             }
             StreamOwner::Export(number) => {
                 self.exports.update(context, number, |export, _| {
@@ -457,5 +461,14 @@ fn explain_lost_result(error: StreamError) -> UnknownReason {
         StreamError::Broken(ReferenceError::Session(SessionError::PortClosed(peer))) => UnknownReason::PortClosed(peer),
         StreamError::Broken(error @ ReferenceError::Session(_)) => UnknownReason::BrokenReference(error),
         error => UnknownReason::InvalidResult(error.to_string()),
+    }
+}
+
+/// Adds the timings of a channel that has ended to its call, if it is a payload, and otherwise to `session`.
+fn record_channel_timings(tables: &mut Tables, session: SessionKey, event: &StreamEvent<StreamOwner>) {
+    match event.owner {
+        _ if !event.is_payload => tables.timings.record(session, Operation::Stream, &event.timings),
+        StreamOwner::Call(id) | StreamOwner::Result(id, _) => tables.calls.record_payload_end(id, &event.timings),
+        _ => {}
     }
 }

@@ -1,16 +1,18 @@
 //! Admits or refuses an incoming call.
 
-use super::call_queue::{Attachments, IncomingCall, QueuedCall, Schedule, estimate_local_time};
 use super::context::{StreamOwner, create_argument_terms, create_stream_terms};
 use super::drop_log::DROP_BYTES;
 use super::export::{Export, Source};
 use super::imports::{receive_references, refuse_message};
-use super::{Context, Exports, Usage};
+use super::usage::Usage;
+use super::{Context, Exports};
 use crate::memory::{Category, Pool};
+use crate::rpc::call_queue::{Attachments, IncomingCall, QueuedCall, Schedule, estimate_local_time};
+use crate::rpc::call_terms::CallTerms;
 use crate::rpc::frame::{CallFlags, CallFrame, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
 use crate::rpc::ids::{CallName, Position};
+use crate::rpc::lifecycle::Phase;
 use crate::rpc::message::{PREREQUISITE_BYTES, Payload, compute_charge, count_descriptor_bytes, fits_credit};
-use crate::rpc::partition::Phase;
 use crate::stream::{ChannelKind, StreamTerms};
 use crate::timings::RequestClock;
 use crate::wire::Violation;
@@ -50,7 +52,7 @@ pub(super) fn receive_call(context: &mut Context, table: &mut Exports, frame: &m
                 log_limited!(INFO, peer = %context.peer.node_id, %reason, "refused a call");
                 let payload = if let Payload::Inline(bytes) = frame.message.payload { bytes } else { &[] };
                 context.tables.report_dropped_call(payload, frame.message.payload.len(), &reason);
-                export.report_drop(context, position, &frame.decode_terms(), reason);
+                export.report_drop(context, position, &CallTerms::decode_frame(frame), reason);
             }
         }
         Ok(false)
@@ -106,7 +108,7 @@ fn open_call(
     (charge, class): (usize, ClassId),
     frame: &mut CallFrame,
 ) -> QueuedCall {
-    let call_terms = frame.decode_terms();
+    let call_terms = CallTerms::decode_frame(frame);
     let CallFrame {
         reference,
         method,

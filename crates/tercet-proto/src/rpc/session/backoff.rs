@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use crate::lazy_box::LazyBox;
 use crate::rpc::holder::Import;
-use crate::rpc::partition::Tables;
+use crate::rpc::holder::operations::delivery;
+use crate::rpc::tables::Tables;
 use crate::{CallId, MAX_CLASSES, ReferenceId, RejectReason, Time};
 
 /// A call that has waited this long for a token is refused.
@@ -88,7 +89,11 @@ impl Backoff {
         loop {
             let (id, now) = (tables.references[reference].calls.first_unsent()?, tables.now);
             let call = &tables.calls[id];
-            if self.has_token(now) || !call.is_pending() || call.terms.has_transfer() || !tables.is_refusable(id) {
+            if self.has_token(now)
+                || !call.is_pending()
+                || call.terms.has_transfer()
+                || !delivery::is_refusable(tables, id)
+            {
                 return Some(id);
             }
             let wait_end = call.progress_at + MAX_WAIT;
@@ -96,7 +101,7 @@ impl Backoff {
                 self.waiters.insert((wait_end, reference));
                 return None;
             }
-            tables.refuse_unsent_call(id, RejectReason::Throttled { delay: self.host_delay });
+            delivery::refuse_unsent_call(tables, id, RejectReason::Throttled { delay: self.host_delay });
         }
     }
 

@@ -2,18 +2,19 @@
 
 use std::time::Duration;
 
-use super::{Imports, Peer};
+use super::Peer;
+use super::import_table::Imports;
 use crate::io::SessionKey;
 use crate::link::LinkHandle;
-use crate::rpc::call_terms::CallTerms;
+use crate::rpc::call_queue::{IncomingCall, QueuedCall};
+use crate::rpc::call_terms::{CallTerms, compute_retention};
+use crate::rpc::fork::Fork;
 use crate::rpc::frame::{ImportFrame, encode_with_prefix};
-use crate::rpc::holder::compute_retention;
 use crate::rpc::ids::{CallName, ExportAddress, ReferenceNumber, SessionAddress};
-use crate::rpc::node::Issuer;
-use crate::rpc::partition::Tables;
+use crate::rpc::tables::Tables;
 use crate::stream::{ChannelKind, StreamContext, StreamTerms, Streams};
 use crate::wire::Wire;
-use crate::{CallId, Config, IncomingMessage, RequestId, StreamError, StreamId, Time};
+use crate::{CallId, Config, Features, IncomingMessage, RequestId, StreamError, StreamId, Time};
 
 pub(in crate::rpc) struct Context<'a> {
     pub link: LinkHandle<'a>,
@@ -60,25 +61,6 @@ impl Context<'_> {
 
     pub fn create_request_id(&self, call: CallName) -> RequestId {
         RequestId { session: self.link.key(), call }
-    }
-
-    /// Lets every partition verify the peer's certificates, and tells the peer this node's name.
-    pub fn register_issuer(&mut self) {
-        if !std::mem::replace(&mut self.peer.is_issuer, true)
-            && let Some(info) = self.peer.info()
-        {
-            let node = &self.tables.node;
-            let issuer = Issuer {
-                node_id: self.peer.node_id,
-                address: self.address(),
-                quota: self.peer.quota().unwrap_or(&node.quota).clone(),
-            };
-            node.insert_issuer(self.link.id(), issuer, &info.verifying_key);
-            if let Some(name) = node.name.get().cloned() {
-                self.send(&ImportFrame::Name(name));
-            }
-            super::exports::offer_restoration(self);
-        }
     }
 
     /// Returns the end offset of the frame in the message channel.
@@ -142,6 +124,38 @@ impl Context<'_> {
 
     pub fn fail_stream(&mut self, id: StreamId, error: StreamError) {
         self.with_streams(|streams, context| streams.fail(context, id, error));
+    }
+
+    pub fn create_fork(&self, number: ReferenceNumber) -> Fork {
+        Fork { address: self.create_export_address(number), holder: self.peer.node_id }
+    }
+
+    /// Suspends the timeouts of the streams of `call` while it is queued, if its terms say so.
+    #[inline]
+    pub fn suspend_stream_timeouts(&mut self, call: &IncomingCall, is_queued: bool) {
+        let is_suspended = is_queued && call.terms.suspends_timeouts();
+        for &id in call.attachments.iter().flat_map(|attachments| &attachments.streams) {
+            self.with_streams(|streams, context| streams.set_parked(context, id, is_suspended));
+        }
+    }
+
+    /// Lets the channels of a detached call outlast its wait.
+    #[inline]
+    pub fn update_channels(&mut self, queued: &QueuedCall) {
+        self.suspend_stream_timeouts(&queued.call, true);
+        if let Some((id, _)) = queued.missing_payload {
+            self.with_streams(|streams, context| streams.set_retained(context, id, queued.call.terms.is_detached()));
+        }
+    }
+
+    /// Whether the peer takes this node's restart for a drain, because it would skip `Restarting`.
+    #[inline]
+    pub fn is_draining_for_restart(&self) -> bool {
+        self.tables.restart.is_started() && !self.is_loopback() && !self.obeys_restart()
+    }
+
+    pub fn obeys_restart(&self) -> bool {
+        !self.is_loopback() && self.link.get_features().contains(Features::PLANNED_RESTARTS)
     }
 }
 

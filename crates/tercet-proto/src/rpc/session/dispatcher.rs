@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::call_queue::Schedule;
 use super::throttle::Throttle;
 use super::{Context, Exports};
+use crate::rpc::call_queue::Schedule;
 use crate::rpc::ids::CallName;
 use crate::transfer::Direction;
 use crate::{ClassId, ClassSet, Request, Time};

@@ -1,35 +1,36 @@
 //! What this node and one peer hold of each other.
 //!
 //! A session changes only through an [`ActiveSession`], which reaches no other session. Its effects on others are
-//! [`SessionMessage`](super::partition::SessionMessage)s, whether they are in the same partition or not.
+//! [`SessionMessage`](super::tables::SessionMessage)s, whether they are in the same partition or not.
 
 mod active;
 mod admission;
 mod backoff;
-mod call_queue;
 mod context;
 mod dispatcher;
 mod drop_log;
 mod export;
 mod exports;
+mod import_table;
 pub(super) mod imports;
+mod issuing;
+mod load;
 mod peer;
 mod reserved_results;
 mod silent_caller;
 mod silent_giver;
 mod throttle;
+mod usage;
 
 pub(super) use self::active::ActiveSession;
-pub(super) use self::call_queue::SpareQueues;
 pub(super) use self::context::{Context, StreamOwner};
-pub(super) use self::export::{BusyReport, Export, Fork, Parent};
-pub use self::exports::RestoreRequest;
-use self::exports::Usage;
-pub(super) use self::exports::{Exports, NumberSet, Redemption};
-use self::imports::Imports;
+pub(super) use self::export::Export;
+pub(super) use self::exports::Exports;
+use self::import_table::Imports;
+pub(super) use self::load::Load;
 pub(super) use self::peer::{Peer, SessionState};
 pub(super) use self::silent_giver::{find_interruption, interrupt_call, interrupt_stream};
-use super::partition::Tables;
+use super::tables::Tables;
 use crate::io::SessionKey;
 use crate::link::{Link, SessionLink, Transport};
 use crate::prefetch::prefetch_value;
@@ -45,17 +46,6 @@ pub(super) struct Session {
     pub streams: Streams<StreamOwner>,
     /// Its part of the partition's totals.
     pub load: Load,
-}
-
-/// What a partition adds up over its sessions.
-#[derive(Clone, Copy, Default, derive_more::Add, derive_more::Sub)]
-pub(super) struct Load {
-    pub queued_call_count: u32,
-    /// The gifts that other nodes hold, and the givers whose certificates are awaited.
-    pub gift_count: u32,
-    /// The sessions that have a call, a stream or a placeholder under way, or whose acknowledgement a shutdown awaits.
-    pub busy_count: u32,
-    pub congested_count: u32,
 }
 
 impl Session {

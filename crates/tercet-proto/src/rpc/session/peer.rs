@@ -3,8 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::exports::{SuspensionAnswer, TokenIssuer};
-use super::imports::HostRestart;
 use crate::handshake::SessionInfo;
 use crate::identity::Incarnation;
 use crate::lazy_box::{Empty, LazyBox};
@@ -12,10 +10,16 @@ use crate::link::SessionLink;
 use crate::memory::{MemoryAccount, Permit, Quota, Resource};
 use crate::rpc::classes::AnnouncedClasses;
 use crate::rpc::holder::{Dial, HostCredential};
+use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::node::NodeState;
+use crate::rpc::persistence::TokenPeriod;
+use crate::rpc::tables::Tables;
 use crate::statistics::MeanLatency;
 use crate::time::Timer;
-use crate::{ClassSet, LimitError, NodeId, ObjectId, Time};
+use crate::{ClassSet, LimitError, NodeId, ObjectId, ReferenceId, Time};
+
+/// A token has at least the other parts of its lifetime left when its host stops.
+const RENEWALS_PER_LIFETIME: u32 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(in crate::rpc) enum SessionState {
@@ -181,5 +185,56 @@ impl Peer {
     /// Returns the identity of one of the peer's objects.
     pub(super) fn create_object_id(&self, number: u64) -> Option<ObjectId> {
         self.info().map(|info| ObjectId { host: self.node_id, incarnation: info.incarnation, number })
+    }
+
+    #[inline]
+    pub fn is_restarting(&self) -> bool {
+        self.extras.host_restart.is_some()
+    }
+
+    /// Whether a certificate for the peer must wait for its successor. Without a record, that would refuse it.
+    pub fn withholds_certificates(&self) -> bool {
+        self.extras.host_restart.as_ref().is_some_and(|restart| restart.has_record)
+    }
+
+    /// Returns the peer's answer to the `Restarting` frame of the suspension that is under way.
+    pub fn find_answer(&self, tables: &Tables) -> Option<SuspensionAnswer> {
+        let attempt = tables.restart.get_suspension()?.attempt;
+        self.extras.suspension_answer.filter(|answer| answer.attempt == attempt)
+    }
+}
+
+/// The peer's `Restarting` frame.
+pub(in crate::rpc) struct HostRestart {
+    pub(super) attempt: u64,
+    pub(super) has_record: bool,
+    /// The references that may have a call to send before the answer. Absent once that is sent.
+    pub(super) flushing: Option<Vec<ReferenceId>>,
+    /// The host or its successor accepts a certificate that is issued now.
+    pub(super) may_give: bool,
+}
+
+/// The peer's latest `Suspended` frame.
+#[derive(Clone, Copy)]
+pub(in crate::rpc) struct SuspensionAnswer {
+    pub attempt: u64,
+    /// Otherwise the session has issued no certificate and issues none, so the record omits it.
+    pub may_give: bool,
+}
+
+/// The tokens that a session issues.
+pub(in crate::rpc) struct TokenIssuer {
+    pub(super) period: TokenPeriod,
+    pub(super) started_at: Time,
+    /// The exports from this number on still have tokens of the previous period.
+    pub(super) next_renewal: Option<ReferenceNumber>,
+}
+
+impl TokenIssuer {
+    pub(super) fn compute_renewal_time(&self, tables: &Tables) -> Time {
+        match self.next_renewal {
+            Some(_) => Time::ZERO,
+            None => self.started_at + tables.config.restore_token_lifetime / RENEWALS_PER_LIFETIME,
+        }
     }
 }

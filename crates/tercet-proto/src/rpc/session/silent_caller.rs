@@ -3,9 +3,9 @@
 //! Only the caller can let a detached call pass one that has expired. So the calls ahead of a detached one start in time,
 //! in spite of the throttle, and their results are discarded.
 
-use super::call_queue::QueuedCall;
 use super::{Context, Exports};
 use crate::Time;
+use crate::rpc::call_queue::QueuedCall;
 use crate::rpc::ids::{CallName, ReferenceNumber};
 
 /// The exports that must be flushed, as of the start of the caller's silence.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::{Context, Exports, StreamOwner};
 use crate::link::Link;
+use crate::rpc::holder::operations::{capacity, delivery};
 use crate::timers::MIN_ACKNOWLEDGEMENT_WAIT;
 use crate::{CallId, StreamError, StreamId, Time};
 
@@ -46,7 +47,7 @@ pub(in crate::rpc) fn interrupt_stream(context: &mut Context, id: StreamId) {
 /// Ends the wait for call `id` if the session is interrupted.
 pub(in crate::rpc) fn interrupt_call(context: &mut Context, id: CallId) {
     if let Some(timeout) = find_interruption(context) {
-        context.tables.interrupt_call(id, timeout);
+        delivery::interrupt_call(context.tables, id, timeout);
     }
 }
 
@@ -81,9 +82,9 @@ fn end_waits(context: &mut Context, timeout: Duration) {
         // The session does not know the promises of unsent calls yet.
         ids.extend(reference.calls.unsent().filter_map(|call| context.tables.calls[call].promise));
         for call in reference.calls.sent().chain(reference.calls.unsent()).collect::<Vec<_>>() {
-            context.tables.interrupt_call(call, timeout);
+            delivery::interrupt_call(context.tables, call, timeout);
         }
-        context.tables.end_capacity_wait(id);
+        capacity::end_capacity_wait(context.tables, id);
     }
     let is_awaited = |&(id, owner): &(StreamId, &StreamOwner)| {
         matches!(owner, StreamOwner::Result(..)) || context.tables.streams.is_awaited(id)

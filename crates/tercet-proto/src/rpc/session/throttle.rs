@@ -12,7 +12,6 @@ use std::collections::VecDeque;
 use std::task::Poll;
 use std::time::Duration;
 
-use super::call_queue::Schedule;
 use super::reserved_results::{ReservedResults, acquire_outgoing_bytes};
 use super::silent_caller::FlushPlan;
 use super::silent_giver::interrupt_handlers;
@@ -20,6 +19,7 @@ use super::{Context, Exports};
 use crate::config::KIB;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::memory::{Pool, Waiter};
+use crate::rpc::call_queue::Schedule;
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::timers::PROBE_INTERVAL;
 use crate::{Event, Limit, LimitError, MethodName, Time};

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::*;
+use crate::rpc::holder::operations::truncation;
 
 const OTHER_PARTITION: usize = 1;
 
@@ -79,7 +80,7 @@ fn withdraw_the_fence_for_a_refusal_and_for_a_truncation() {
     fixture.give_with_partition();
     let earlier_gift = fixture.lend_gift().unwrap();
     let tables = &mut fixture.network.endpoints[CALLER].0.tables;
-    tables.truncate_reference(fixture.reference, Position(0), ReferenceError::CallDropped);
+    truncation::truncate_reference(tables, fixture.reference, Position(0), ReferenceError::CallDropped);
     assert!(fixture.lend_gift().is_none());
     fixture.network.take_events(CALLER);
     let id = fixture.send_gift(earlier_gift);

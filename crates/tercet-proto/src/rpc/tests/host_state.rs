@@ -4,7 +4,8 @@ use std::mem::take;
 
 use super::*;
 use crate::config::KIB;
-use crate::rpc::partition::{Phase, STEP_SIZE};
+use crate::rpc::lifecycle::Phase;
+use crate::rpc::tables::STEP_SIZE;
 
 const SECOND: Duration = Duration::from_secs(1);
 

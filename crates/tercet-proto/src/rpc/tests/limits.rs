@@ -4,6 +4,7 @@ use super::*;
 use crate::config::{KIB, MIB};
 use crate::rpc::frame::encode_with_prefix;
 use crate::rpc::ids::PlaceholderNumber;
+use crate::rpc::tables::STEP_SIZE;
 
 /// Makes `HOST` answer `sender` with `count` control frames of 6 bytes or more, which are never acknowledged.
 fn request_control_frames(network: &mut Network, sender: usize, count: u64) {
@@ -161,7 +162,7 @@ fn free_exports_in_bounded_steps() {
             _ = network.endpoints[HOST].evict(network.endpoints[CALLER].0.tables.node.id)
         }),
     ];
-    assert!(step_sizes.iter().all(|&size| size <= 2 * crate::rpc::partition::STEP_SIZE), "{step_sizes:?}");
+    assert!(step_sizes.iter().all(|&size| size <= 2 * STEP_SIZE), "{step_sizes:?}");
 }
 
 #[test]

@@ -40,6 +40,7 @@ pub(super) use self::links::LinkRecorder;
 use super::frame::{CallFlags, CallFrame, ExportFrame, ImportFrame, IssuedCertificates};
 use super::ids::{CallName, Position, ReferenceNumber, Route};
 use super::message::{MAX_ATTACHMENTS, Message, Payload};
+use super::tables::Task;
 use crate::io::SessionKey;
 use crate::packet::ChannelId;
 use crate::stream::StreamFrame;
@@ -250,7 +251,7 @@ impl Network {
 
     /// Breaks a reference as a handoff's timeout does, which also ends the calls that it has sent.
     fn break_reference(&mut self, holder: usize, reference: ReferenceId) {
-        self.endpoints[holder].0.tables.outbox.push(super::partition::Task::ExpireHandoff(reference));
+        self.endpoints[holder].0.tables.outbox.push(Task::ExpireHandoff(reference));
     }
 
     /// Drops a call unread that its own node has refused.

@@ -131,7 +131,7 @@ fn withhold_verdicts(network: &mut Network) {
             address,
             quota: context.tables.node.quota.clone(),
         };
-        context.tables.node.insert_issuer(context.link.id(), issuer, &context.peer.info().unwrap().verifying_key);
+        context.tables.node.issuers.insert(context.link.id(), issuer, &context.peer.info().unwrap().verifying_key);
     });
 }
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use super::*;
 use crate::memory::Resource;
+use crate::rpc::holder::operations::gifts;
 use crate::rpc::persistence::MIN_WAITER_LIMIT;
+use crate::rpc::tables::HolderMessage;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -366,14 +368,14 @@ fn fail_an_unsent_gift_behind_a_call_that_the_predecessor_has_dropped() {
     let call = cluster.start_call(reference, OutgoingCall::default());
     cluster.endpoints[CALLER].call(call).mark_awaited();
     let request = cluster.take_request(HOST).unwrap();
-    let gift = cluster.endpoints[CALLER].0.tables.fence_gift(reference.into());
+    let gift = gifts::fence_gift(&mut cluster.endpoints[CALLER].0.tables, reference.into());
     cluster.endpoints[HOST].request(request.id).finish(Err(RequestError::UnknownMethod));
     cluster.run_for(SECOND);
     cluster.restart_host(&Config::default());
     cluster.run_for(15 * SECOND);
     assert_eq!(cluster.finish_loads(), 1);
     assert!(matches!(
-        cluster.endpoints[CALLER].0.tables.poll_gift(&gift),
+        gifts::poll_gift(&cluster.endpoints[CALLER].0.tables, &gift),
         Poll::Ready(Err(ReferenceError::CallDropped))
     ));
     let later = cluster.give_reference(&reference.into());
@@ -393,7 +395,7 @@ fn repeat_a_restoration_whose_load_fails_until_its_token_expires() {
             .0
             .tables
             .outbox
-            .broadcast(|| crate::rpc::partition::HolderMessage::ProbeHost(NodeKey::from_bytes([HOST as u8; 32]).id()));
+            .broadcast(|| HolderMessage::ProbeHost(NodeKey::from_bytes([HOST as u8; 32]).id()));
         cluster.run_until(Cluster::has_restore_request);
         let (end, mut load_count) = (cluster.now + outage, 0);
         cluster.start_call(reference, OutgoingCall::default());

@@ -4,13 +4,13 @@ use std::task::Poll;
 use std::time::Duration;
 
 use super::Export;
-use crate::rpc::call_terms::CallTerms;
+use crate::rpc::call_queue::{IncomingCall, QueuedCall, Schedule};
+use crate::rpc::call_terms::{CallTerms, compute_retention};
 use crate::rpc::frame::{CallUpdate, ImportFrame};
-use crate::rpc::holder::compute_retention;
+use crate::rpc::holder::operations::calls;
 use crate::rpc::ids::{CallName, Position};
-use crate::rpc::partition::ExportMessage;
 use crate::rpc::session::Context;
-use crate::rpc::session::call_queue::{IncomingCall, QueuedCall, Schedule};
+use crate::rpc::tables::ExportMessage;
 use crate::{Event, MethodName, ReferenceError, RejectReason, Request, RequestError, SessionError, StreamError, Time};
 
 /// An executor can lose its CPU or its interpreter's lock between its check and the method's first statement, and does
@@ -23,7 +23,7 @@ impl Export {
         let is_dropped = |&earlier: &Position| queued.call.position <= earlier || self.drops.is_undecided(earlier);
         queued.lacks_prerequisite = queued.prerequisites.iter().any(is_dropped);
         queued.message.streams.iter().for_each(|&id| _ = self.streams.insert(id));
-        queued.update_channels(context);
+        context.update_channels(&queued);
         let half_time = queued.call.made_at + queued.call.terms.timeout() / 2;
         self.queue.push(&mut context.tables.spare_queues, queued);
         // An overdue call is not dropped at once, since the same packet may detach it.
@@ -57,7 +57,7 @@ impl Export {
         } else if let Some(queued) = self.queue.find_queued(position) {
             queued.call.terms.apply_update(update);
             queued.awaits_first_update = false;
-            queued.update_channels(context);
+            context.update_channels(queued);
             match update {
                 CallUpdate::SetTimeout(_) if queued.call.terms.has_streams() => queued.restart_timeout(&context.link),
                 CallUpdate::SetTimeout(_) => queued.has_fixed_deadline = true,
@@ -190,7 +190,7 @@ impl Export {
         if self.queue.queued[0].lacks_prerequisite {
             return self.drop_call(context, position, RejectReason::PrerequisiteDropped);
         }
-        self.queue.queued[0].call.suspend_stream_timeouts(context, false);
+        context.suspend_stream_timeouts(&self.queue.queued[0].call, false);
         let (method, message, metadata) = self.queue.start_first(schedule, now);
         let deadline = self.queue.blocking_call().and_then(IncomingCall::deadline).map(|time| time.min(max_deadline));
         (self.busy_since, self.is_blocker_reported) = (now, false);
@@ -321,5 +321,5 @@ fn discard_call(context: &mut Context, queued: QueuedCall) {
     if let Some((stream, _)) = queued.missing_payload {
         context.fail_stream(stream, StreamError::Stopped);
     }
-    context.tables.release_message(queued.message);
+    calls::release_message(context.tables, queued.message);
 }

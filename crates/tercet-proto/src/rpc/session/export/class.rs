@@ -4,7 +4,7 @@ use super::{Context, Export, State};
 use crate::rpc::classes::ClassNames;
 use crate::rpc::frame::ImportFrame;
 use crate::rpc::ids::{Position, ReferenceNumber};
-use crate::rpc::partition::ExportMessage;
+use crate::rpc::tables::ExportMessage;
 use crate::{ClassId, ClassSet, Features};
 
 /// The calls before `end` run in `class`, unless their own is heavier.

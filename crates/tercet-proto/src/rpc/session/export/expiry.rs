@@ -3,11 +3,11 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use super::{CallName, Context, Export, ImportFrame, IncomingCall, Position};
+use super::{CallName, Context, Export, ImportFrame, Position};
 use crate::ReferenceError::CallDropped;
+use crate::rpc::call_queue::{IncomingCall, QueuedCall};
 use crate::rpc::frame::CallUpdate;
-use crate::rpc::partition::Phase;
-use crate::rpc::session::call_queue::QueuedCall;
+use crate::rpc::lifecycle::Phase;
 use crate::{RejectReason, Time};
 
 /// The search for expired calls visits every queued call, so a long queue is searched less often.

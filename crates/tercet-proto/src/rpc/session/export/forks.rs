@@ -7,48 +7,19 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::{BusyReport, Context, Export, State};
+use super::{Context, Export, State};
+use crate::ReferenceError;
 use crate::lazy_box::LazyBox;
-use crate::rpc::ids::{DependencyRelease, ExportAddress, Fence, Position, ReferenceNumber};
-use crate::rpc::node::Rights;
-use crate::rpc::partition::{ExportMessage, Outbox};
-use crate::{MethodName, NodeId, ReferenceError, Time};
-
-/// The export that a gift creates.
-#[derive(Clone, Copy)]
-pub(in crate::rpc) struct Fork {
-    pub address: ExportAddress,
-    pub holder: NodeId,
-}
-
-impl Fork {
-    pub fn new(context: &Context, number: ReferenceNumber) -> Self {
-        Self { address: context.create_export_address(number), holder: context.peer.node_id }
-    }
-}
+use crate::rpc::fork::{Fork, Parent};
+use crate::rpc::ids::{DependencyRelease, ExportAddress, Fence, Position};
+use crate::rpc::rights::Rights;
+use crate::rpc::tables::{ExportMessage, Outbox};
 
 pub(in crate::rpc) struct ForkRequest {
     pub fork: Fork,
     pub fence: Fence,
     /// Restrictions beyond the parent's.
     pub rights: Rights,
-}
-
-/// The export that a fork waits for.
-pub(in crate::rpc) struct Parent {
-    pub address: ExportAddress,
-    pub fence: Position,
-    /// The method of the parent's current call.
-    pub blocking_method: Option<MethodName>,
-    /// The parent's answer to the latest query.
-    pub(super) report: BusyReport,
-    pub(super) next_query_at: Time,
-}
-
-impl Parent {
-    pub fn new(address: ExportAddress, fence: Position, blocking_method: Option<MethodName>) -> Self {
-        Self { address, fence, blocking_method, report: BusyReport::default(), next_query_at: Time::ZERO }
-    }
 }
 
 /// The forks that wait for one export, by fence.

@@ -12,17 +12,23 @@ use std::time::Duration;
 
 use smart_default::SmartDefault;
 
-pub(in crate::rpc) use self::forks::{Fork, ForkRequest, Forks, Parent};
-pub(in crate::rpc) use self::retention::BusyReport;
-use super::call_queue::{CallQueue, IncomingCall};
+pub(in crate::rpc) use self::forks::{ForkRequest, Forks};
+use super::Context;
 use super::drop_log::DropLog;
-use super::{Context, Usage};
+use super::issuing::register_issuer;
+use super::peer::TokenIssuer;
+use super::usage::Usage;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::memory::{Permit, Quota};
+use crate::rpc::call_queue::CallQueue;
+use crate::rpc::fork::Parent;
 use crate::rpc::frame::{ImportFrame, IssuedCertificates};
 use crate::rpc::ids::{CallName, Position, ReferenceNumber};
-use crate::rpc::node::{Object, Rights};
-use crate::rpc::partition::{ExportMessage, Phase, Revocation, TimerKey};
+use crate::rpc::lifecycle::Phase;
+use crate::rpc::node::Object;
+use crate::rpc::persistence::{TokenClaims, TokenClasses};
+use crate::rpc::rights::{Revocation, Rights};
+use crate::rpc::tables::{ExportMessage, TimerKey};
 use crate::time::Timer;
 use crate::{ClassId, ClassSet, Features, ReferenceError, SessionError, StreamId, Time};
 
@@ -280,12 +286,12 @@ impl Export {
             let interface =
                 if self.source == Source::Lookup { object.options.interface.to_string() } else { String::new() };
             let (object_number, is_open) = (object.get_number(), matches!(self.state, State::Open));
-            context.register_issuer();
+            register_issuer(context);
             if self.rights.class.is_some() || !self.rights.selectable_classes.is_empty() {
                 self.announce_classes(context);
             }
             if object.get_object_key().is_some() {
-                super::exports::send_token(context, self, self.number);
+                send_token(context, self, self.number);
             }
             if context.tables.phase != Phase::Running || context.is_draining_for_restart() {
                 context.send(&ImportFrame::Draining);
@@ -532,4 +538,29 @@ fn log_refusal(context: &Context, error: &ReferenceError) {
     if *error != ReferenceError::PipelineFailed {
         crate::log_limited!(INFO, peer = %context.peer.node_id, %error, "refused a certificate, a lookup or a restore token");
     }
+}
+
+/// Sends the token of an open export of a persistent object, unless a later incarnation could not enforce its rights.
+pub(super) fn send_token(context: &mut Context, export: &Export, reference: ReferenceNumber) {
+    if let Some(token) = create_token(context, export) {
+        context.send(&ImportFrame::RestoreToken { reference, token: &token });
+    }
+}
+
+fn create_token(context: &Context, export: &Export) -> Option<Vec<u8>> {
+    let object_key = export.object.as_ref()?.get_object_key().filter(|_| export.is_open() && export.accepts_calls())?;
+    let &TokenIssuer { period, started_at, .. } = context.peer.extras.token_issuer.as_deref()?;
+    let (state, rights, holder) = (context.tables.node.stored_state.get()?, &export.rights, context.peer.node_id);
+    let claims = TokenClaims {
+        period,
+        object_key: object_key.clone(),
+        grant: rights.get_grant(),
+        gift_expiry: (rights.expiry < Time::MAX).then(|| period.started_at + (rights.expiry - started_at)),
+        has_certificate: rights.has_certificate,
+        // A revocation after this check has a later stamp than `period`.
+        revokers: rights.list_open_revokers()?,
+        quota: export.quota()?.get_giver_path(holder),
+        classes: TokenClasses(rights.save_classes(&context.tables.node.classes)),
+    };
+    Some(state.keys.seal_token(holder, context.link.id().0, &claims))
 }

@@ -6,18 +6,11 @@
 use std::time::Duration;
 
 use super::{Context, Export};
-use crate::rpc::holder::compute_retention;
-use crate::rpc::partition::ExportMessage;
+use crate::rpc::call_terms::compute_retention;
+use crate::rpc::fork::BusyReport;
+use crate::rpc::tables::ExportMessage;
 use crate::timers::PROBE_INTERVAL;
 use crate::{ReferenceError, Time};
-
-/// What was known at one time about the call that holds up a queue.
-#[derive(Clone, Copy, Default)]
-pub(in crate::rpc) struct BusyReport {
-    pub time: Time,
-    /// The call's deadline, or `time` if that is earlier.
-    pub busy_until: Time,
-}
 
 impl Export {
     /// Returns when to check again a detached call that has waited since `made_at`, or `None` if its time is up.

@@ -2,15 +2,19 @@
 
 use std::sync::Arc;
 
-use super::{Context, Exports, IncomingCall};
+use super::{Context, Exports};
+use crate::rpc::call_queue::IncomingCall;
 use crate::rpc::frame::ImportFrame;
+use crate::rpc::holder::operations::gifts;
 use crate::rpc::holder::{DeferredGift, Offer, Recipient};
 use crate::rpc::ids::{PlaceholderNumber, ReferenceNumber};
 use crate::rpc::message::Descriptor;
-use crate::rpc::node::{Object, Rights};
-use crate::rpc::partition::HolderMessage;
-use crate::rpc::session::export::{Fork, Source};
+use crate::rpc::node::Object;
+use crate::rpc::rights::Rights;
+use crate::rpc::session::export::Source;
 use crate::rpc::session::imports;
+use crate::rpc::session::issuing::register_issuer;
+use crate::rpc::tables::HolderMessage;
 use crate::{ForeignGift, ReferenceError, ReferenceId};
 
 /// A gift that this node must resolve.
@@ -26,7 +30,7 @@ impl Exports {
         let (id, number) = imports::insert_local(context, object.get_number());
         let export = self.insert(context, number, Source::LocalGift, None);
         export.expect("the loopback session has no limits").set_object(object);
-        context.register_issuer();
+        register_issuer(context);
         id
     }
 
@@ -56,7 +60,7 @@ impl Exports {
     /// Turns an offer into a descriptor for the peer. An object of this node is restricted by `rights`.
     pub fn describe(&mut self, context: &mut Context, offer: Offer, rights: &Rights) -> Descriptor {
         if context.peer.is_ended() {
-            context.tables.discard_offer(offer);
+            context.tables.outbox.discard_offer(offer);
             return Descriptor::Broken(ReferenceError::PipelineFailed);
         }
         // The recipient has a round trip and a handshake ahead of it, so the giver's calls still arrive first.
@@ -78,9 +82,11 @@ impl Exports {
                 self.placeholders.insert(placeholder, Placeholder { rights: rights.clone(), is_requested: false });
                 self.has_sent_placeholder = true;
                 let recipient = Recipient { session: context.address(), node_id: context.peer.node_id };
-                context
-                    .tables
-                    .defer_gift(gift.partition, DeferredGift { gift: gift.gift, recipient, placeholder, promise });
+                gifts::defer_gift(
+                    context.tables,
+                    gift.partition,
+                    DeferredGift { gift: gift.gift, recipient, placeholder, promise },
+                );
                 Descriptor::Placeholder { number: placeholder, certificate }
             }
         }
@@ -96,7 +102,7 @@ impl Exports {
                 context.send_data(&ImportFrame::Resolve { placeholder, descriptor });
                 context.peer.require_delivery(&context.link);
             }
-            None => context.tables.discard_offer(offer),
+            None => context.tables.outbox.discard_offer(offer),
         }
     }
 
@@ -115,6 +121,6 @@ impl Exports {
 }
 
 fn request_local_fork(context: &mut Context, number: ReferenceNumber, gift: ForeignGift, rights: &Rights) {
-    let message = HolderMessage::Fork(gift.gift, Fork::new(context, number), rights.clone());
+    let message = HolderMessage::Fork(gift.gift, context.create_fork(number), rights.clone());
     context.tables.outbox.post_to_holder(gift.partition, message);
 }

@@ -4,9 +4,11 @@ use super::{Context, DROP_BYTES, Exports};
 use crate::crypto::{self, Secret, Tag};
 use crate::rpc::frame::{ExportFrame, ImportFrame};
 use crate::rpc::ids::{CallName, ReferenceNumber};
-use crate::rpc::partition::{ExportMessage, HolderMessage, SessionMessage};
 use crate::rpc::session::admission;
-use crate::rpc::session::export::{Fork, Source, refuse_reference};
+use crate::rpc::session::export::{Source, refuse_reference};
+use crate::rpc::session::issuing::offer_restoration;
+use crate::rpc::session::peer::SuspensionAnswer;
+use crate::rpc::tables::{ExportMessage, HolderMessage, SessionMessage};
 use crate::timers::INITIAL_TIMEOUT;
 use crate::wire::Violation;
 use crate::{Limit, ReferenceError};
@@ -74,7 +76,7 @@ impl Exports {
             }
             ExportFrame::KeepOpen(is_kept_open) => {
                 self.is_kept_open = is_kept_open;
-                super::offer_restoration(context);
+                offer_restoration(context);
             }
             ExportFrame::Restore { reference, token } => {
                 self.claim_holder_number(reference)?;
@@ -87,7 +89,7 @@ impl Exports {
                 }
             }
             ExportFrame::Suspended { attempt, may_give } => {
-                context.peer.extras.suspension_answer = Some(super::SuspensionAnswer { attempt, may_give });
+                context.peer.extras.suspension_answer = Some(SuspensionAnswer { attempt, may_give });
             }
             ExportFrame::Issued(history) => {
                 let max_expiry = context.now() + context.config().certificate_ttl;
@@ -150,7 +152,7 @@ impl Exports {
         expected.filter(|expected| crypto::is_equal(expected, proof)).ok_or(ReferenceError::NotPublished)?;
         let quota = context.peer.quota().is_none().then(|| context.tables.node.quota.open_publication(publication));
         self.insert(context, number, Source::Lookup, quota.as_ref())?;
-        let (fork, outbox) = (Fork::new(context, number), &mut context.tables.outbox);
+        let (fork, outbox) = (context.create_fork(number), &mut context.tables.outbox);
         outbox.post_to_holder(outbox.partition, HolderMessage::Lookup(publication, fork));
         Ok(())
     }

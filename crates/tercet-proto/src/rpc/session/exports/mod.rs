@@ -15,52 +15,22 @@ mod teardown;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use derive_more::{Add, Sub};
-
 use self::drain::AwaitedCertificates;
 pub(super) use self::drain::compute_last_issue;
-pub(in crate::rpc) use self::ledger::NumberSet;
-pub(in crate::rpc) use self::redemption::Redemption;
-pub(super) use self::restart::SuspensionAnswer;
-pub use self::restoration::RestoreRequest;
-pub(super) use self::restoration::{TokenIssuer, offer_restoration, send_token};
 use super::Context;
-use super::call_queue::IncomingCall;
 use super::drop_log::DROP_BYTES;
 use super::export::{Export, ForkRequest, Source};
+use super::usage::Usage;
 use crate::lazy_box::LazyBox;
 use crate::memory::{Quota, Resource};
-use crate::rpc::compare_counts;
+use crate::rpc::audit::compare_counts;
+use crate::rpc::call_queue::IncomingCall;
 use crate::rpc::frame::ImportFrame;
 use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, ReferenceNumber};
-use crate::rpc::partition::Phase;
+use crate::rpc::lifecycle::Phase;
 use crate::small_map::SmallMap;
 use crate::timers::RateLimiter;
 use crate::{ClassId, ClassSet, Limit, LimitError, Time};
-
-/// What exports hold. A session's total is updated with the difference that each operation makes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Add, Sub)]
-pub(in crate::rpc) struct Usage {
-    /// The charges of the calls that are queued or running.
-    pub charged_bytes: usize,
-    /// The part of `charged_bytes` that has not arrived.
-    pub missing_bytes: usize,
-    pub queued_count: u32,
-    pub running_count: u32,
-    /// The records of dropped calls.
-    pub drop_count: u32,
-    pub unreleased_count: u32,
-    /// The working references that derive from a certificate.
-    pub gift_count: u32,
-    /// The released references whose certificates may still be redeemed.
-    pub retained_count: u32,
-}
-
-impl Usage {
-    pub fn call_count(&self) -> usize {
-        self.queued_count as usize + self.running_count as usize
-    }
-}
 
 /// An export changes only through [`Self::update`].
 #[derive(Default)]

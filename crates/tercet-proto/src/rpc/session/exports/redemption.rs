@@ -5,24 +5,18 @@ use std::time::Duration;
 use super::{Context, Exports};
 use crate::crypto::Secret;
 use crate::rpc::certificate::Claims;
+use crate::rpc::fork::{Fork, Parent, Redemption};
 use crate::rpc::frame::RedeemFrame;
-use crate::rpc::holder::FencedGift;
+use crate::rpc::gift::FencedGift;
+use crate::rpc::holder::operations::gifts;
 use crate::rpc::ids::{ExportAddress, ReferenceNumber};
-use crate::rpc::node::Rights;
-use crate::rpc::partition::{ExportMessage, SessionMessage};
-use crate::rpc::session::export::{Fork, ForkRequest, Parent, Source, refuse_reference};
+use crate::rpc::rights::Rights;
+use crate::rpc::session::export::{ForkRequest, Source, refuse_reference};
 use crate::rpc::session::{SessionState, imports};
+use crate::rpc::tables::{ExportMessage, SessionMessage};
 use crate::timers::compute_session_timeout;
 use crate::wire::Violation;
-use crate::{Config, LimitError, ReferenceError, Time};
-
-/// An authentic certificate, on its way to the session that issued it.
-pub(in crate::rpc) struct Redemption {
-    claims: Box<Claims>,
-    pub fork: Fork,
-    /// The recipient's session has refused it. That is proof only once the serial is consumed.
-    refusal: Option<LimitError>,
-}
+use crate::{Config, ReferenceError, Time};
 
 impl Exports {
     /// Each member of a group succeeds or fails by itself.
@@ -49,16 +43,17 @@ impl Exports {
         (claims, mac): (Box<Claims>, Secret),
         start_window: Duration,
     ) {
-        let issuer = match context.tables.node.verify_certificate(context.peer.node_id, &claims, &mac, context.now()) {
-            Ok(issuer) => issuer,
-            Err(ReferenceError::HostRestarted) => {
-                return self.redeem_inherited(context, reference, (&claims, &mac), start_window);
-            }
-            Err(error) => {
-                context.link.counters().certificates_refused += 1;
-                return refuse_reference(context, reference, error, false);
-            }
-        };
+        let issuer =
+            match context.tables.node.issuers.verify_certificate(context.peer.node_id, &claims, &mac, context.now()) {
+                Ok(issuer) => issuer,
+                Err(ReferenceError::HostRestarted) => {
+                    return self.redeem_inherited(context, reference, (&claims, &mac), start_window);
+                }
+                Err(error) => {
+                    context.link.counters().certificates_refused += 1;
+                    return refuse_reference(context, reference, error, false);
+                }
+            };
         let address = ExportAddress { session: issuer.address, number: claims.reference.get_number() };
         let parent = Parent::new(address, claims.fence.end, None);
         let start_deadline = compute_start_deadline(context, &claims, start_window);
@@ -67,7 +62,7 @@ impl Exports {
         }
         let export = self.insert(context, reference, Source::Certificate, Some(&issuer.quota));
         let refusal = export.map(|export| export.set_parent(parent, start_deadline)).err();
-        let redemption = Redemption { claims, fork: Fork::new(context, reference), refusal };
+        let redemption = Redemption { claims, fork: context.create_fork(reference), refusal };
         context.tables.outbox.post(issuer.address, SessionMessage::Redeem(redemption));
     }
 
@@ -110,7 +105,7 @@ impl Exports {
 
     /// In the loopback session: gives this node's own object to `fork`.
     pub fn fork_local(&mut self, context: &mut Context, gift: &FencedGift, fork: Fork, inherited: &Rights) {
-        let result = context.tables.find_local_route(gift).and_then(|route| {
+        let result = gifts::find_local_route(context.tables, gift).and_then(|route| {
             let FencedGift { gift, fence, made_at } = gift;
             imports::bind_revokers(context, &gift.revokers, None);
             let mut rights = Rights::new(gift.grant.clone(), *made_at, false);

@@ -2,13 +2,13 @@
 
 use super::{Context, Export};
 use crate::error::truncate_text;
+use crate::rpc::call_queue::{IncomingCall, Schedule};
 use crate::rpc::frame::ImportFrame;
 use crate::rpc::holder::Offer;
 use crate::rpc::ids::CallName;
 use crate::rpc::message::{Descriptor, Message, Payload, compute_charge, count_descriptor_bytes};
 use crate::rpc::session::ActiveSession;
 use crate::rpc::session::backoff::compute_backoff_end;
-use crate::rpc::session::call_queue::{IncomingCall, Schedule};
 use crate::rpc::session::context::{StreamOwner, create_stream_terms};
 use crate::rpc::session::throttle::{LARGE_REPLY_BYTES, check_reply_memory};
 use crate::stream::{ChannelKind, PayloadKind, StreamTerms};
@@ -62,7 +62,7 @@ impl ActiveSession<'_> {
             let kind = if is_reserved { PayloadKind::ReservedResult } else { PayloadKind::Result };
             send_reply(context, name, &call, (reply, kind, class), references);
         } else {
-            offers.into_iter().for_each(|offer| context.tables.discard_offer(offer));
+            offers.into_iter().for_each(|offer| context.tables.outbox.discard_offer(offer));
         }
         context.peer.require_delivery(&context.link);
         if is_large {

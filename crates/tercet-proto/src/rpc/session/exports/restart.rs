@@ -3,45 +3,19 @@
 use std::time::Duration;
 
 use super::redemption::{compute_max_expiry, compute_start_deadline};
-use super::restoration::name_revoker;
+use super::restoration::create_restore_request;
 use super::{Context, Exports};
 use crate::rpc::certificate::Claims;
 use crate::rpc::frame::ImportFrame;
 use crate::rpc::ids::{ReferenceNumber, RevokerId};
+use crate::rpc::lifecycle::Suspension;
 use crate::rpc::node::InheritedGift;
-use crate::rpc::partition::{Suspension, Tables};
 use crate::rpc::persistence::{BrokenExport, ExportEntry, IssuerEntry};
 use crate::rpc::session::export::{Export, Source};
-use crate::rpc::session::{Peer, RestoreRequest, imports};
-use crate::{Event, Features, Phase, ReferenceError, Time};
-
-/// The peer's latest `Suspended` frame.
-#[derive(Clone, Copy)]
-pub(in crate::rpc) struct SuspensionAnswer {
-    pub attempt: u64,
-    /// Otherwise the session has issued no certificate and issues none, so the record omits it.
-    pub may_give: bool,
-}
-
-impl Peer {
-    /// Returns the peer's answer to the `Restarting` frame of the suspension that is under way.
-    pub fn find_answer(&self, tables: &Tables) -> Option<SuspensionAnswer> {
-        let attempt = tables.restart.get_suspension()?.attempt;
-        self.extras.suspension_answer.filter(|answer| answer.attempt == attempt)
-    }
-}
-
-impl Context<'_> {
-    /// Whether the peer takes this node's restart for a drain, because it would skip `Restarting`.
-    #[inline]
-    pub fn is_draining_for_restart(&self) -> bool {
-        self.tables.restart.is_started() && !self.is_loopback() && !self.obeys_restart()
-    }
-
-    pub fn obeys_restart(&self) -> bool {
-        !self.is_loopback() && self.link.get_features().contains(Features::PLANNED_RESTARTS)
-    }
-}
+use crate::rpc::session::imports;
+use crate::rpc::session::issuing::name_revoker;
+use crate::rpc::tables::Tables;
+use crate::{Event, Phase, ReferenceError, Time};
 
 impl Exports {
     /// Asks the peer to stop transmitting calls, if this node is suspending its holders.
@@ -82,7 +56,7 @@ impl Exports {
         if !may_give {
             return None;
         }
-        let (certificate_key, issuer) = tables.node.find_certificate_key(link.id())?;
+        let (certificate_key, issuer) = tables.node.issuers.find_certificate_key(link.id())?;
         let (redeemed_serials, revoked_revokers) = self.ledger.clone_number_sets();
         let mut exports =
             Vec::from_iter(self.iter().filter_map(|(number, export)| create_export_entry(number, export, tables)));
@@ -118,7 +92,7 @@ impl Exports {
         start_window: Duration,
     ) -> Result<(), ReferenceError> {
         let (object_key, rights) = target?;
-        let request = RestoreRequest::new(context, number, object_key, rights, &giver_quota)?;
+        let request = create_restore_request(context, number, object_key, rights, &giver_quota)?;
         let start_deadline = compute_start_deadline(context, claims, start_window);
         self.insert(context, number, Source::Certificate, Some(&giver_quota))?.set_inherited(start_deadline);
         if !context.link.is_confirmed() {

@@ -1,13 +1,15 @@
 //! The host's answers to presentations and calls.
 
 use super::descriptors::{abandon_speculation, handle_resolve, receive_references, refuse_message, resolve_promise};
-use super::{Context, find_number, issuer, notify_watchers, restart, restoration};
+use super::routes::{find_number, notify_watchers};
+use super::{Context, issuer, restart, restoration};
 use crate::rpc::frame::{ExportFrame, ImportFrame, encode_with_prefix};
+use crate::rpc::holder::operations::{calls, deadlines, delivery, references, truncation};
 use crate::rpc::holder::{Capability, ExecutionBound, State};
 use crate::rpc::ids::{CallName, DependencyRelease, Position};
 use crate::rpc::message::{Message, Payload, compute_charge};
-use crate::rpc::partition::{HolderMessage, Tables};
 use crate::rpc::session::context::{StreamOwner, create_stream_terms};
+use crate::rpc::tables::{HolderMessage, Tables};
 use crate::stream::ChannelKind;
 use crate::timings::HostReport;
 use crate::*;
@@ -35,7 +37,7 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
                 _ => return None,
             }
             imports.unconfirmed_count -= u32::from(std::mem::take(&mut reference.import.is_unconfirmed));
-            tables.confirm_reference(id, is_open);
+            references::confirm_reference(tables, id, is_open);
             if tables.references[id].is_restoring {
                 restoration::finish_restoration(context, id);
             }
@@ -72,9 +74,9 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
         }
         ImportFrame::Failure { call, error, report } => {
             let id = take_answered_call(context, call, false)?;
-            context.tables.record_host_report(id, report);
-            context.tables.break_promise(id, ExecutionBound::NONE_STARTED);
-            context.tables.end_call(id, Err(error));
+            context.tables.calls.record_host_report(id, report);
+            context.tables.calls.break_promise(&mut context.tables.outbox, id, ExecutionBound::NONE_STARTED);
+            calls::end_call(context.tables, id, Err(error));
         }
         ImportFrame::Dropped { call, reason, stops_queue } => handle_dropped(context, call, reason, stops_queue),
         ImportFrame::Blocked { call: CallName { reference, position }, method } => {
@@ -82,18 +84,18 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
         }
         ImportFrame::Overdue { call, timeout, is_for_gift } => {
             let id = tables.references[*imports.entries.get(&call.reference)?].calls.find_sent(call.position)?;
-            tables.handle_overdue_call(id, timeout, is_for_gift);
+            deadlines::handle_overdue_call(tables, id, timeout, is_for_gift);
         }
         ImportFrame::Progress(call) => {
             let id = tables.references[*imports.entries.get(&call.reference)?].calls.find_sent(call.position)?;
-            tables.restart_call_timeout(id);
+            deadlines::restart_call_timeout(tables, id);
         }
         ImportFrame::Overloaded(delay) => tables.budgets.record_overload(tables.now, context.link.key(), delay),
         ImportFrame::Revoked(revoker) if tables.revokers.is_revoked(revoker) == Some(false) => {}
         ImportFrame::Revoked(revoker) => issuer::remove_revoker(context, revoker, None),
         ImportFrame::Resolve { placeholder, descriptor } => handle_resolve(context, placeholder, descriptor),
         ImportFrame::SilentHost { placeholder, host } => {
-            if tables.report_silent_host(*imports.placeholders.get(&placeholder)?, host) {
+            if references::report_silent_host(tables, *imports.placeholders.get(&placeholder)?, host) {
                 tables.outbox.broadcast(|| HolderMessage::ProbeHost(host));
             }
         }
@@ -134,32 +136,32 @@ pub(in crate::rpc) fn fail_import(
         return;
     }
     let Context { imports, tables, .. } = context;
-    if tables.references[id].handoff.speculation.is_some() && !tables.may_any_run(id, bound) {
+    if tables.references[id].handoff.speculation.is_some() && !delivery::may_any_run(tables, id, bound) {
         return abandon_speculation(context, id, error);
     }
     let last_start = compute_last_start(tables, id, &error, bound);
     let reference = &mut tables.references[id];
     reference.relies_on_clock |= last_start.is_some() && reference.error().is_none();
-    let (credit, import) = (tables.fail_sent_calls(id, &error, bound), &mut tables.references[id].import);
+    let (credit, import) = (delivery::fail_sent_calls(tables, id, &error, bound), &mut tables.references[id].import);
     imports.unconfirmed_count -= u32::from(std::mem::take(&mut import.is_unconfirmed));
     imports.credit.release(import, credit);
     imports.credit.cancel_request(import);
-    tables.abandon_unlimited_calls(id, &error);
-    tables.fail_reference(id, error, last_start.unwrap_or(Time::ZERO));
+    delivery::abandon_unlimited_calls(tables, id, &error);
+    references::fail_reference(tables, id, error, last_start.unwrap_or(Time::ZERO));
 }
 
 /// Breaks a confirmed reference from `position` on, from where the host has discarded its calls.
 fn truncate_import(context: &mut Context, id: ReferenceId, position: Position, error: ReferenceError) {
-    let credit = context.tables.fail_sent_calls(id, &error, ExecutionBound::FirstUnstarted(position));
+    let credit = delivery::fail_sent_calls(context.tables, id, &error, ExecutionBound::FirstUnstarted(position));
     context.imports.credit.release(&mut context.tables.references[id].import, credit);
-    context.tables.truncate_reference(id, position, error);
+    truncation::truncate_reference(context.tables, id, position, error);
 }
 
 /// Returns the time from which the host starts no call of a handoff that ends with `error`, or `None` if that is
 /// proven without comparing clocks.
 fn compute_last_start(tables: &Tables, id: ReferenceId, error: &ReferenceError, bound: ExecutionBound) -> Option<Time> {
     use SessionError::{LocalShutdown, Reset, Shutdown};
-    let may_run = |bound| tables.may_any_run(id, bound);
+    let may_run = |bound| delivery::may_any_run(tables, id, bound);
     // The call behind a promise may still run, and with it the calls through the promise's gifts.
     let reference = &tables.references[id];
     if bound == ExecutionBound::None && (reference.is_promise() || reference.import.certificates.count > 0) {
@@ -191,10 +193,10 @@ fn take_answered_call(context: &mut Context, call: CallName, is_dropped: bool) -
     // Only the host answers calls, and a promise's callee may not be it.
     let call_id = reference.calls.find_sent(call.position).filter(|_| !reference.is_promise())?;
     match is_dropped {
-        true => tables.record_drop(id, call.position),
+        true => delivery::record_drop(tables, id, call.position),
         false => (reference.calls.progress_at, reference.calls.blocker) = (tables.now, None),
     }
-    let credit = tables.unlist_call(call_id);
+    let credit = delivery::unlist_call(tables, call_id);
     context.imports.credit.release(&mut tables.references[id].import, credit);
     context.peer.outgoing_latency.add_sample(tables.now - tables.calls[call_id].progress_at);
     Some(call_id)
@@ -211,7 +213,7 @@ fn handle_reply(
     let Some(id) = take_answered_call(context, call, false) else {
         return refuse_message(context, &mut message, StreamError::Stopped);
     };
-    context.tables.record_host_report(id, report);
+    context.tables.calls.record_host_report(id, report);
     let import = &context.tables.references[context.tables.calls[id].reference].import;
     context.imports.backoffs.find_backoff(import).into_iter().for_each(|backoff| backoff.record_result());
     let mut admission = Limit::MessageBytes.check(message.payload.len(), context.config().max_message_bytes);
@@ -221,12 +223,12 @@ fn handle_reply(
     if let Err(error) = admission {
         refuse_message(context, &mut message, StreamError::Broken(error.into()));
         let error = CallError::OutcomeUnknown(UnknownReason::InvalidResult(error.to_string()));
-        return context.tables.end_call(id, Err(error));
+        return calls::end_call(context.tables, id, Err(error));
     }
 
     let mut result = IncomingMessage::default();
     if !message.references.is_empty() {
-        if resolves_promise && let Some(promise) = context.tables.take_promise(id) {
+        if resolves_promise && let Some(promise) = context.tables.calls.take_promise(id) {
             resolve_promise(context, promise, message.references.remove(0));
             result.references.push(promise);
         }
@@ -235,15 +237,17 @@ fn handle_reply(
     let terms = create_stream_terms(call.reference, false, context.tables.calls[id].terms.timeout());
     for _ in 0..message.stream_count {
         let stream = context.open_channel(ChannelKind::RecvStream, terms, StreamOwner::Call(id));
-        context.tables.add_channel(id, stream, None);
+        delivery::add_channel(context.tables, id, stream, None);
         result.streams.push(stream);
     }
     match message.payload {
-        Payload::Inline(bytes) => context.tables.end_call(id, Ok(IncomingMessage { payload: bytes.into(), ..result })),
+        Payload::Inline(bytes) => {
+            calls::end_call(context.tables, id, Ok(IncomingMessage { payload: bytes.into(), ..result }))
+        }
         Payload::Channel { length } => {
             let owner = StreamOwner::Result(id, Box::new(result));
             let stream = context.open_channel(ChannelKind::RecvPayload(length), terms, owner);
-            context.tables.add_channel(id, stream, Some(length));
+            delivery::add_channel(context.tables, id, stream, Some(length));
         }
     }
 }
@@ -272,7 +276,7 @@ fn handle_dropped(context: &mut Context, call: CallName, reason: RejectReason, s
     // A host confirms first. Any other callee could not fail the gifts behind the call.
     let must_break = refused.terms.is_ignored() || held.handoff.speculation.is_some();
     let error = if let RejectReason::Limit(error) = reason { error.into() } else { ReferenceError::CallDropped };
-    context.tables.end_call(id, Err(CallError::NotExecuted(reason)));
+    calls::end_call(context.tables, id, Err(CallError::NotExecuted(reason)));
     let decision = ExportFrame::Decide { call, is_skipped: !must_break, dependency_release, last_expiry };
     match stops_queue {
         true => _ = context.send(&decision),
@@ -282,10 +286,10 @@ fn handle_dropped(context: &mut Context, call: CallName, reason: RejectReason, s
     match (held.is_confirmed(), stops_queue) {
         _ if !must_break => {}
         (true, true) => truncate_import(context, reference, call.position, error),
-        (true, false) => context.tables.truncate_reference(reference, call.position, error),
+        (true, false) => truncation::truncate_reference(context.tables, reference, call.position, error),
         (false, _) if held.error().is_some() => {}
         (false, _) => {
-            context.tables.end_speculation(reference);
+            references::end_speculation(context.tables, reference);
             fail_import(context, reference, error, ExecutionBound::None);
         }
     }

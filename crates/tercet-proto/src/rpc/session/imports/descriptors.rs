@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use slotmap::Key;
 
-use super::{Context, clear_target, insert_import};
+use super::Context;
+use super::routes::{clear_target, insert_import};
 use crate::io::SessionKey;
 use crate::rpc::frame::ExportFrame;
+use crate::rpc::holder::operations::{delivery, references};
 use crate::rpc::holder::{ExecutionBound, HeldGroup, Speculation, State};
 use crate::rpc::ids::PlaceholderNumber;
 use crate::rpc::message::{Descriptor, GroupDescriptor, Message};
-use crate::rpc::partition::{ImportMessage, Task};
+use crate::rpc::tables::{ImportMessage, Task};
 use crate::{ReferenceError, ReferenceId, SessionError, StreamError, Time};
 
 /// Starts the handoffs of a message's references.
@@ -29,7 +31,7 @@ fn apply_descriptors(context: &mut Context, descriptors: &mut Vec<Descriptor>) -
         if !ids[index].is_null() {
             continue;
         }
-        ids[index] = context.tables.create_reference(context.link.key(), State::Promised);
+        ids[index] = references::create_reference(context.tables, context.link.key(), State::Promised);
         match descriptor {
             Descriptor::Group(group) => apply_group(context, &mut ids[index..], descriptors.as_slice(), *group),
             descriptor => apply_descriptor(context, ids[index], descriptor),
@@ -47,14 +49,16 @@ fn apply_group(context: &mut Context, ids: &mut [ReferenceId], later: &[Descript
     if !offsets.iter().all(is_unclaimed) {
         return apply_descriptor(context, ids[0], Descriptor::Unknown);
     }
-    offsets.iter().for_each(|&offset| ids[offset] = tables.create_reference(context.link.key(), State::Promised));
+    offsets
+        .iter()
+        .for_each(|&offset| ids[offset] = references::create_reference(tables, context.link.key(), State::Promised));
     let references = std::iter::once(0).chain(offsets).map(|offset| ids[offset]).collect();
     let group = Arc::new(HeldGroup { group, references, giver_id: Some(context.peer.node_id) });
     let lazy_age = lazy_since.map(|since| context.link.estimate_peer_time() - since);
     for (index, &id) in (0..).zip(&group.references) {
         tables.references[id].clock.record_descriptor(tables.now, true);
         tables.references[id].giver = Some(context.link.key());
-        tables.set_member(id, group.clone(), index, lazy_age);
+        references::set_member(tables, id, group.clone(), index, lazy_age);
     }
 }
 
@@ -70,7 +74,7 @@ pub(in crate::rpc) fn refuse_message(context: &mut Context, message: &mut Messag
 pub(super) fn fail_placeholders(context: &mut Context, error: &ReferenceError) {
     context.imports.awaits_resolve = false;
     for &id in std::mem::take(&mut context.imports.placeholders).values() {
-        context.tables.fail_placeholder(id, error);
+        references::fail_placeholder(context.tables, id, error);
     }
 }
 
@@ -80,7 +84,7 @@ pub(super) fn resolve_promise(context: &mut Context, id: ReferenceId, descriptor
     if !reference.is_promise() {
         refuse_descriptor(context, descriptor);
     } else if is_hosted && reference.route.is_some() {
-        context.tables.start_handoff(id);
+        references::start_handoff(context.tables, id);
         context.tables.references[id].state = State::Unconfirmed { last_start: Time::MAX };
     } else {
         recall_calls(context, id);
@@ -97,7 +101,9 @@ pub(super) fn handle_resolve(context: &mut Context, placeholder: PlaceholderNumb
     };
     let descriptor = match (references[id].handoff.speculation.take(), descriptor) {
         (None, descriptor) => return apply_descriptor(context, id, descriptor),
-        (Some(Speculation::Refused(error)), Descriptor::Promise) => return context.tables.fail_unrouted(id, *error),
+        (Some(Speculation::Refused(error)), Descriptor::Promise) => {
+            return references::fail_unrouted(context.tables, id, *error);
+        }
         (_, Descriptor::Certificate { certificate, .. }) => {
             Descriptor::Certificate { certificate, lazy_since: Some(context.link.estimate_peer_time()) }
         }
@@ -105,13 +111,13 @@ pub(super) fn handle_resolve(context: &mut Context, placeholder: PlaceholderNumb
         (_, Descriptor::Placeholder { .. }) => Descriptor::Promise,
         (_, descriptor) => descriptor,
     };
-    let fallback = context.tables.create_reference(context.link.key(), State::Promised);
+    let fallback = references::create_reference(context.tables, context.link.key(), State::Promised);
     context.tables.references[id].handoff.speculation = Some(Speculation::Fallback(fallback));
     apply_descriptor(context, fallback, descriptor);
     // Only the callee can prove that it has run no call and will run none.
     let references = &context.tables.references;
     let is_pending = references[id].route.is_some() && references[fallback].error().is_some();
-    if !is_pending && !context.tables.may_any_run(id, ExecutionBound::None) {
+    if !is_pending && !delivery::may_any_run(context.tables, id, ExecutionBound::None) {
         abandon_speculation(context, id, ReferenceError::PipelineFailed);
     }
 }
@@ -138,33 +144,33 @@ fn apply_descriptor(context: &mut Context, id: ReferenceId, descriptor: Descript
         Descriptor::Certificate { certificate, lazy_since } => {
             tables.references[id].giver = Some(giver);
             let lazy_age = lazy_since.map(|since| link.estimate_peer_time() - since);
-            tables.set_certificate(id, *certificate, Some(peer.node_id), lazy_age);
+            references::set_certificate(tables, id, *certificate, Some(peer.node_id), lazy_age);
         }
         Descriptor::Hosted { reference, object_number }
             if reference.is_allocated_by_host() && imports.entries.get(&reference).is_none() =>
         {
-            tables.start_handoff(id);
+            references::start_handoff(tables, id);
             tables.references[id].object = peer.create_object_id(object_number);
             insert_import(context, id, reference);
         }
         Descriptor::Placeholder { number, certificate } if !imports.placeholders.contains_key(&number) => {
             imports.placeholders.insert(number, id);
             imports.awaits_resolve |= certificate.is_none();
-            tables.start_handoff(id);
+            references::start_handoff(tables, id);
             let reference = &mut tables.references[id];
             reference.handoff.placeholder = Some((giver, number));
             if let Some(certificate) = certificate {
                 (reference.giver, reference.handoff.speculation) = (Some(giver), Some(Speculation::Undecided));
-                tables.set_certificate(id, *certificate, Some(peer.node_id), None);
+                references::set_certificate(tables, id, *certificate, Some(peer.node_id), None);
             }
         }
         Descriptor::Broken(ReferenceError::Session(SessionError::LocalShutdown)) if giver != SessionKey::LOOPBACK => {
-            tables.fail_unrouted(id, ReferenceError::Session(SessionError::Shutdown))
+            references::fail_unrouted(tables, id, ReferenceError::Session(SessionError::Shutdown))
         }
-        Descriptor::Broken(error) => tables.fail_unrouted(id, error),
+        Descriptor::Broken(error) => references::fail_unrouted(tables, id, error),
         _ => {
             let error = SessionError::ProtocolViolation("invalid reference descriptor".to_owned());
-            tables.fail_unrouted(id, ReferenceError::Session(error));
+            references::fail_unrouted(tables, id, ReferenceError::Session(error));
         }
     }
 }
@@ -174,7 +180,7 @@ fn apply_descriptor(context: &mut Context, id: ReferenceId, descriptor: Descript
 fn recall_calls(context: &mut Context, id: ReferenceId) {
     let mut references = vec![id];
     while let Some(id) = references.pop() {
-        context.tables.recall_calls(id, &mut references);
+        delivery::recall_calls(context.tables, id, &mut references);
         let has_certificates = context.tables.references[id].import.certificates.count > 0;
         clear_target(context, id);
         // The release makes the callee keep the session that refuses those.

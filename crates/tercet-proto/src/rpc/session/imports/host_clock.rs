@@ -7,16 +7,10 @@ use std::time::Duration;
 
 use super::Context;
 use crate::rpc::frame::ExportFrame;
+use crate::rpc::session::import_table::ClockWait;
 use crate::{Event, ReferenceId, Time};
 
 const MAX_WAIT: Duration = Duration::from_secs(2);
-
-pub(super) struct ClockWait {
-    /// The end offset of a frame without an effect, whose acknowledgement carries a new reading of the clock.
-    frame_end: u64,
-    deadline: Time,
-    references: Vec<ReferenceId>,
-}
 
 /// Makes the gifts of reference `id` wait. The reference advances, and reports a change, once they can continue.
 pub(in crate::rpc) fn await_host_clock(context: &mut Context, id: ReferenceId) {

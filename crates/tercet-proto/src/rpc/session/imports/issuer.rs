@@ -1,34 +1,15 @@
 //! This node as the giver of one host's objects.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Context;
-use super::host_clock::ClockWait;
 use super::wormhole::seal_wormhole;
-use crate::lazy_box::LazyBox;
 use crate::rpc::certificate::{Claims, PROMISED_OBJECT_NUMBER};
 use crate::rpc::frame::{ExportFrame, IssueHistory, IssuedCertificates};
-use crate::rpc::holder::FencedGift;
+use crate::rpc::gift::FencedGift;
+use crate::rpc::holder::operations::{gifts, revocation};
 use crate::rpc::signer::{NewCertificate, Signer, Subject};
-use crate::timers::RateLimiter;
-use crate::{Features, GiftClasses, NodeId, ReferenceError, RevokerId, Time};
-
-#[derive(Default)]
-pub(super) struct CertificateIssuer {
-    /// Present from the first certificate on.
-    signer: Option<Arc<Signer>>,
-    pub revokers: LazyBox<BTreeSet<RevokerId>>,
-    /// The revokers whose `Revoke` frame the host has not confirmed.
-    pub pending_revocations: LazyBox<BTreeSet<RevokerId>>,
-    /// The value of the last `KeepOpen` frame.
-    pub keeps_open: bool,
-    /// Until then, a recipient may present the certificate of a promise. If the callee has forgotten this session, it
-    /// cannot prove that it has run no call, so the gift could not continue to the real host.
-    pub promise_deadline: Time,
-    pub large_wormholes: RateLimiter,
-    pub clock_wait: Option<Box<ClockWait>>,
-}
+use crate::{Features, GiftClasses, NodeId, ReferenceError, RevokerId};
 
 /// Returns `None` for a promise whose recipient should rather wait for its resolution.
 pub(in crate::rpc) fn issue_certificate(
@@ -63,7 +44,7 @@ pub(in crate::rpc) fn issue_certificate(
     if can_share && reference.import.wormhole_end.offset <= context.link.get_unacknowledged_messages().start {
         reference.publish_gift_source(*fence, signer, subject, &context.peer.extras.selectable_classes);
     }
-    let wormhole_end = if has_wormhole { context.tables.find_wormhole_end(fenced) } else { Default::default() };
+    let wormhole_end = if has_wormhole { gifts::find_wormhole_end(context.tables, fenced) } else { Default::default() };
     new.certificate.wormhole = seal_wormhole(context, claims.serial, wormhole_end);
     bind_revokers(context, &gift.revokers, Some(claims));
     context.link.counters().certificates_issued += 1;
@@ -142,7 +123,7 @@ pub(super) fn remove_revoker(context: &mut Context, id: RevokerId, error: Option
     let Some(issuer) = &mut context.imports.issuer else { return };
     issuer.pending_revocations.take_element(&id);
     if issuer.revokers.take_element(&id).is_some() {
-        context.tables.unbind_revoker(id, context.link.key(), error);
+        revocation::unbind_revoker(context.tables, id, context.link.key(), error);
     }
     if issuer.keeps_open && error.is_none() {
         announce_revokers(context);

@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use super::{Context, insert_import};
+use super::Context;
+use super::routes::insert_import;
 use crate::rpc::certificate_group::Siblings;
 use crate::rpc::frame::{ExportFrame, RedeemFrame};
 use crate::rpc::holder::{Capability, HeldGroup, Reference, State};
-use crate::rpc::ids::{ReferenceNumber, Serial};
 use crate::rpc::node::{compute_lookup_proof, compute_publication_id};
 use crate::{HandshakeJob, ReferenceId};
 
@@ -18,8 +18,6 @@ use crate::{HandshakeJob, ReferenceId};
 const START_WINDOW_DIVISOR: u32 = 4;
 /// About this much of the message channel fits the first datagram.
 const FIRST_DATAGRAM_BYTES: usize = 850;
-
-pub(super) type Wormhole = (ReferenceNumber, Serial, Vec<u8>);
 
 /// Asks the host for the reference behind the capability of `id`.
 pub(in crate::rpc) fn present_capability(context: &mut Context, id: ReferenceId) {

@@ -5,34 +5,14 @@
 //! | Flushing | Only those before an earlier gift are sent | Get a certificate unless they follow a withheld call | `Suspended`, once those calls are sent |
 //! | Suspended | Wait | The same, if the successor will accept the session's certificates | The session's end, or `RestartCancelled` |
 
-use super::{Context, Imports, issuer};
+use super::{Context, issuer};
 use crate::rpc::frame::ExportFrame;
-use crate::rpc::holder::{FencedGift, Reference};
+use crate::rpc::gift::FencedGift;
+use crate::rpc::holder::Reference;
 use crate::rpc::ids::Position;
-use crate::rpc::session::Peer;
+use crate::rpc::session::import_table::Imports;
+use crate::rpc::session::peer::HostRestart;
 use crate::{Event, ReferenceId};
-
-/// The peer's `Restarting` frame.
-pub(in crate::rpc) struct HostRestart {
-    attempt: u64,
-    has_record: bool,
-    /// The references that may have a call to send before the answer. Absent once that is sent.
-    flushing: Option<Vec<ReferenceId>>,
-    /// The host or its successor accepts a certificate that is issued now.
-    may_give: bool,
-}
-
-impl Peer {
-    #[inline]
-    pub fn is_restarting(&self) -> bool {
-        self.extras.host_restart.is_some()
-    }
-
-    /// Whether a certificate for the peer must wait for its successor. Without a record, that would refuse it.
-    pub fn withholds_certificates(&self) -> bool {
-        self.extras.host_restart.as_ref().is_some_and(|restart| restart.has_record)
-    }
-}
 
 #[cold]
 pub(super) fn handle_restarting(context: &mut Context, attempt: u64, has_record: bool) {

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Context, clear_target, insert_import, issuer, list_imports};
+use super::routes::{clear_target, insert_import, list_imports};
+use super::{Context, issuer};
 use crate::rpc::frame::{CredentialFrame, CredentialIdentifier, ExportFrame};
+use crate::rpc::holder::operations::{delivery, references, restorations, revocation};
 use crate::rpc::holder::{HostCredential, HostGeneration, Origin, RETRY_INTERVAL, RestoreToken};
 use crate::rpc::ids::ReferenceNumber;
-use crate::rpc::partition::{ImportMessage, Phase, Task};
+use crate::rpc::lifecycle::Phase;
 use crate::rpc::persistence::MAX_TOKEN_BYTES;
+use crate::rpc::tables::{ImportMessage, Task};
 use crate::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL, scale};
 use crate::wire::Wire;
 use crate::{Address, ReferenceError, ReferenceId, SessionError, Time};
@@ -53,7 +56,7 @@ pub(super) fn store_token(context: &mut Context, number: ReferenceNumber, token:
 pub(super) fn finish_restoration(context: &mut Context, id: ReferenceId) {
     let incarnation = context.peer.info().map(|info| info.incarnation);
     context.tables.references[id].token.take_if(|token| Some(token.credential.incarnation) != incarnation);
-    context.tables.set_restoring(id, false);
+    restorations::set_restoring(context.tables, id, false);
 }
 
 /// Presents a token again later, because the host's loader has failed with `error`, which may be transient. Returns `None`
@@ -67,7 +70,12 @@ pub(super) fn repeat_restoration(context: &mut Context, id: ReferenceId, error: 
         context.link.add_jitter((now - *first_failure.get_or_insert(now)).clamp(INITIAL_TIMEOUT, MAX_LOAD_INTERVAL));
     let credential = Some(credential.clone()).filter(|credential| now + delay < credential.expiry)?;
     clear_target(context, id);
-    context.tables.open_restoration(&credential, error, context.peer.quota(), delay).references.push(id);
+    context
+        .tables
+        .restorations
+        .open(context.tables.now, &mut context.tables.holder_timers, &credential, error, context.peer.quota(), delay)
+        .references
+        .push(id);
     Some(())
 }
 
@@ -111,7 +119,7 @@ fn may_have_stopped(context: &Context) -> bool {
 pub(super) fn resume_references(context: &mut Context) {
     for &id in context.imports.entries.values().filter(|_| context.peer.get_credential().is_some()) {
         if !context.tables.references[id].import.is_unconfirmed {
-            context.tables.set_restoring(id, false);
+            restorations::set_restoring(context.tables, id, false);
         }
     }
 }
@@ -127,7 +135,15 @@ pub(super) fn watch_host_name(context: &mut Context) -> Option<()> {
         let cause = ReferenceError::Session(SessionError::Reset);
         let sessions = &mut context
             .tables
-            .open_restoration(credential, &cause, context.peer.quota(), Duration::ZERO)
+            .restorations
+            .open(
+                context.tables.now,
+                &mut context.tables.holder_timers,
+                credential,
+                &cause,
+                context.peer.quota(),
+                Duration::ZERO,
+            )
             .suspect_sessions;
         sessions.retain(|&(key, _)| key != context.link.key());
         sessions.push((context.link.key(), address));
@@ -153,16 +169,28 @@ pub(super) fn suspend_imports(context: &mut Context, error: &ReferenceError) {
         _ => Duration::ZERO,
     };
     for id in list_imports(context) {
-        if !context.tables.references[id].is_restorable() || !context.tables.end_lost_calls(id, cause) {
+        if !context.tables.references[id].is_restorable() || !delivery::end_lost_calls(context.tables, id, cause) {
             continue;
         }
         if *cause == Reset {
-            context.tables.report_host_failure(id);
+            references::report_host_failure(context.tables, id);
         }
         clear_target(context, id);
-        context.tables.set_restoring(id, true);
+        restorations::set_restoring(context.tables, id, true);
         if let Some(credential) = context.tables.references[id].token.as_ref().map(|token| token.credential.clone()) {
-            context.tables.open_restoration(&credential, error, context.peer.quota(), delay).references.push(id);
+            context
+                .tables
+                .restorations
+                .open(
+                    context.tables.now,
+                    &mut context.tables.holder_timers,
+                    &credential,
+                    error,
+                    context.peer.quota(),
+                    delay,
+                )
+                .references
+                .push(id);
         }
     }
     let Some((credential, issuer)) = context.peer.get_credential().zip(context.imports.issuer.as_mut()) else { return };
@@ -170,11 +198,19 @@ pub(super) fn suspend_imports(context: &mut Context, error: &ReferenceError) {
         if context.tables.revokers.retain_for_restoration(id, issuer.pending_revocations.contains(&id)) {
             context
                 .tables
-                .open_restoration(credential, error, context.peer.quota(), delay)
+                .restorations
+                .open(
+                    context.tables.now,
+                    &mut context.tables.holder_timers,
+                    credential,
+                    error,
+                    context.peer.quota(),
+                    delay,
+                )
                 .revokers
                 .push((id, context.link.key()));
             if issuer.pending_revocations.contains(&id) {
-                context.tables.expedite_revocation(id);
+                context.tables.restorations.expedite_revocation(&mut context.tables.outbox, id);
             }
         }
     }
@@ -197,14 +233,14 @@ pub(in crate::rpc) fn restore_imports(context: &mut Context, generation: HostGen
     }
     for (revoker, ended_session) in restoration.revokers {
         issuer::bind_revokers(context, &[revoker], None);
-        context.tables.unbind_revoker(revoker, ended_session, None);
+        revocation::unbind_revoker(context.tables, revoker, ended_session, None);
         if context.tables.revokers.is_revoked(revoker) == Some(true) {
             // The successor's log ends the certificates of the ended session.
             let message =
                 ImportMessage::SendRevocation { revoker, last_expiry: Time::ZERO, serials: Default::default() };
             context.tables.outbox.push(Task::Import(context.link.key(), message));
         }
-        context.tables.release_revoker(revoker);
+        revocation::release_revoker(context.tables, revoker);
     }
     issuer::announce_revokers(context);
 }
@@ -221,8 +257,10 @@ pub(super) fn handle_failed_handshake(context: &mut Context, error: &ReferenceEr
     match error {
         ReferenceError::Session(HandshakeTimeout { .. } | PortClosed(_) | UnusableAddresses(_) | Limit(_)) => {
             let is_port_closed = matches!(error, ReferenceError::Session(PortClosed(_)));
-            context.tables.retry_restoration(generation, is_port_closed, |delay| context.link.add_jitter(delay))
+            restorations::retry_restoration(context.tables, generation, is_port_closed, |delay| {
+                context.link.add_jitter(delay)
+            })
         }
-        _ => context.tables.fail_restoration(generation, error),
+        _ => restorations::fail_restoration(context.tables, generation, error),
     }
 }

@@ -1,8 +1,10 @@
 //! Sends the calls of one import.
 
+use super::routes::{clear_target, find_number, insert_import};
 use super::wormhole::mark_wormhole_end;
-use super::{Context, clear_target, find_number, insert_import, restart, restoration};
+use super::{Context, restart, restoration};
 use crate::rpc::frame::{CallFlags, CallFrame, ExportFrame};
+use crate::rpc::holder::operations::{delivery, gifts};
 use crate::rpc::holder::{Call, Content, OutgoingGift, State};
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::rpc::message::{Descriptor, Message, Payload, count_descriptor_bytes};
@@ -21,15 +23,15 @@ pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Opti
     } {
         // A host of release 0.3.0 would run it. Only a pending call can report a refusal.
         let record = &context.tables.calls[call];
-        if record.lacks_prerequisite() && record.is_pending() && context.tables.is_refusable(call) {
-            context.tables.refuse_unsent_call(call, RejectReason::PrerequisiteDropped);
+        if record.lacks_prerequisite() && record.is_pending() && delivery::is_refusable(context.tables, call) {
+            delivery::refuse_unsent_call(context.tables, call, RejectReason::PrerequisiteDropped);
             continue;
         }
         if !request_credit(context, id, call) {
             break;
         }
         if !context.tables.calls[call].gifts().is_empty() {
-            return context.tables.take_gifts(call);
+            return gifts::take_gifts(context.tables, call);
         }
         send_next_call(context, id, Vec::new())?;
     }
@@ -48,7 +50,7 @@ pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Opti
         if std::mem::take(&mut context.tables.references[id].must_accept) {
             context.send(&ExportFrame::Accept(next_call.reference));
             context.peer.require_delivery(&context.link);
-            context.tables.record_acceptance(id);
+            delivery::record_acceptance(context.tables, id);
         }
     }
     if is_finished {
@@ -72,7 +74,7 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
     }
     skip_to(context, id, name);
     let is_delivery_required = terms.is_detached() || context.tables.calls[call].delays_drain;
-    let content = context.tables.transmit_call(call, credit, is_replayable);
+    let content = delivery::transmit_call(context.tables, call, credit, is_replayable);
 
     let (mut flags, update) = terms.encode_flags();
     flags.set(CallFlags::ACCEPTS, is_confirmed);
@@ -169,12 +171,12 @@ fn open_channels(context: &mut Context, number: ReferenceNumber, id: CallId, con
     let stream_terms = if call_terms.keeps_streams() { argument_terms } else { terms };
     for stream in content.streams {
         context.open_channel(ChannelKind::SendStream(stream), stream_terms, StreamOwner::Call(id));
-        context.tables.add_channel(id, stream, None);
+        delivery::add_channel(context.tables, id, stream, None);
     }
     if has_payload {
         let length = content.payload.len();
         let kind = ChannelKind::SendPayload(content.payload.into(), PayloadKind::Arguments);
         let stream = context.open_channel(kind, argument_terms, StreamOwner::Call(id));
-        context.tables.add_channel(id, stream, Some(length));
+        delivery::add_channel(context.tables, id, stream, Some(length));
     }
 }

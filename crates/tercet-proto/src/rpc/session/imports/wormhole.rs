@@ -6,22 +6,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::Context;
 use crate::config::MAX_WORMHOLE_BYTES;
 use crate::rpc::holder::WormholeEnd;
 use crate::rpc::ids::Serial;
+use crate::rpc::session::context::Context;
 
 const LARGE_WORMHOLE_BURST: u32 = 8;
 const LARGE_WORMHOLE_INTERVAL: Duration = Duration::from_millis(250);
-
-/// An upper bound on the unacknowledged bytes of a session's calls.
-#[derive(Default)]
-#[repr(Rust, packed(2))]
-pub(super) struct CallBytes {
-    /// The end offset of the latest call, modulo 2^32.
-    end_offset: u32,
-    byte_count: u16,
-}
 
 /// Returns the end of a wormhole that includes the latest frame. `call_start` is that frame's offset if it is a call.
 #[inline]

@@ -3,52 +3,54 @@
 
 use std::time::Duration;
 
-use super::call::Delivery;
-use super::{HolderTimer, State};
-use crate::rpc::partition::Tables;
+use slotmap::SlotMap;
+
+use crate::rpc::holder::call::Delivery;
+use crate::rpc::holder::calls::Calls;
+use crate::rpc::holder::reference::{Reference, State};
+use crate::rpc::holder::timer::HolderTimer;
+use crate::rpc::tables::Tables;
 use crate::time::Timer;
 use crate::timers::PROBE_INTERVAL;
-use crate::{Config, Time};
+use crate::{Config, ReferenceId, Time};
 
 /// Also bounds the entries of ended operations behind one that is under way.
 const ARMING_DELAY: Duration = Duration::from_millis(100);
 
-impl Tables {
-    /// Has the timer of `owner` armed before `deadline`, unless its operation ends first.
-    #[inline]
-    pub(super) fn start_timer(&mut self, owner: HolderTimer, deadline: Time) {
-        match self.now + ARMING_DELAY {
-            arm_at if arm_at <= deadline => self.new_timers.push_back((arm_at, owner)),
-            _ => self.arm_timer(owner),
-        }
+/// Has the timer of `owner` armed before `deadline`, unless its operation ends first.
+#[inline]
+pub(super) fn start_timer(tables: &mut Tables, owner: HolderTimer, deadline: Time) {
+    match tables.now + ARMING_DELAY {
+        arm_at if arm_at <= deadline => tables.new_timers.push_back((arm_at, owner)),
+        _ => arm_timer(tables, owner),
     }
+}
 
-    /// Arms the new timers that are due for it. Returns when to call it again.
-    pub fn arm_new_timers(&mut self) -> Option<Time> {
-        self.arm_call_timers();
-        while let Some(&(arm_at, owner)) = self.new_timers.front() {
-            if arm_at <= self.now {
-                self.arm_timer(owner);
-            } else if find_timer(&mut self.calls, &mut self.references, &self.config, owner).is_some() {
-                return Some(arm_at);
-            }
-            self.new_timers.pop_front();
+/// Arms the new timers that are due for it. Returns when to call it again.
+pub fn arm_new_timers(tables: &mut Tables) -> Option<Time> {
+    tables.calls.arm_timers(&mut tables.holder_timers);
+    while let Some(&(arm_at, owner)) = tables.new_timers.front() {
+        if arm_at <= tables.now {
+            arm_timer(tables, owner);
+        } else if find_timer(&mut tables.calls, &mut tables.references, &tables.config, owner).is_some() {
+            return Some(arm_at);
         }
-        None
+        tables.new_timers.pop_front();
     }
+    None
+}
 
-    fn arm_timer(&mut self, owner: HolderTimer) {
-        if let Some((timer, deadline)) = find_timer(&mut self.calls, &mut self.references, &self.config, owner) {
-            self.holder_timers.arm(timer, owner, deadline);
-        }
+fn arm_timer(tables: &mut Tables, owner: HolderTimer) {
+    if let Some((timer, deadline)) = find_timer(&mut tables.calls, &mut tables.references, &tables.config, owner) {
+        tables.holder_timers.arm(timer, owner, deadline);
     }
 }
 
 /// Returns the timer of a call or a handoff that is under way, and its first deadline.
 #[inline]
 fn find_timer<'a>(
-    calls: &'a mut super::Calls,
-    references: &'a mut slotmap::SlotMap<crate::ReferenceId, super::Reference>,
+    calls: &'a mut Calls,
+    references: &'a mut SlotMap<ReferenceId, Reference>,
     config: &Config,
     owner: HolderTimer,
 ) -> Option<(&'a mut Timer, Time)> {
@@ -71,6 +73,6 @@ fn find_timer<'a>(
 }
 
 /// Returns when a handoff with `deadline` tells its giver of a silent host. The giver then probes that host.
-pub(super) fn compute_first_check(config: &Config, deadline: Time) -> Time {
+pub(in crate::rpc::holder) fn compute_first_check(config: &Config, deadline: Time) -> Time {
     deadline.saturating_sub(config.handoff_timeout.saturating_sub(PROBE_INTERVAL))
 }

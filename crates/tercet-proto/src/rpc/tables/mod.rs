@@ -1,24 +1,34 @@
 //! The state of a partition that belongs to no session.
 
+mod bulk_methods;
+mod message;
+mod outbox;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
 
-use super::bulk_methods::BulkMethods;
-use super::restart::Restart;
-use super::{ExportMessage, Outbox, STEP_SIZE, SessionMessage};
+use self::bulk_methods::BulkMethods;
+pub use self::message::PartitionMessage;
+pub(super) use self::message::{ExportMessage, HolderMessage, ImportMessage, SessionMessage, Task};
+pub(super) use self::outbox::Outbox;
+use super::call_queue::SpareQueues;
+use super::holder::{CallBudgets, Calls, HolderTimer, Reference, Restorations, Revokers};
+use super::lifecycle::{Phase, Restart};
+use super::node::{NodeState, Object};
 use crate::io::SessionKey;
-use crate::rpc::holder::{CallBudgets, Calls, HolderTimer, Reference, Restorations, Revokers};
 use crate::rpc::ids::ReferenceNumber;
-use crate::rpc::node::{NodeState, Object};
-use crate::rpc::session::SpareQueues;
 use crate::stream::StreamTable;
 use crate::time::TimerSet;
 use crate::timings::TimingTable;
 use crate::{Config, Event, ReferenceError, ReferenceId, RejectReason, Time};
 
-pub(in crate::rpc) struct Tables {
+/// One `handle_timeout` handles this many timers of sessions and releases of exports. The others stay due, so that other
+/// peers are served in between.
+pub(super) const STEP_SIZE: usize = 64;
+
+pub(super) struct Tables {
     pub now: Time,
     /// When the packet that is being handled reached this machine.
     pub arrival_time: Time,
@@ -50,22 +60,9 @@ pub(in crate::rpc) struct Tables {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(in crate::rpc) enum TimerKey {
+pub(super) enum TimerKey {
     Session(SessionKey),
     Export(SessionKey, ReferenceNumber),
-}
-
-/// The progress of an endpoint's shutdown. It only advances.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Phase {
-    /// No drain or shutdown has started.
-    Running,
-    /// Peers know that the node will shut down. It refuses only lookups.
-    Draining,
-    /// It also refuses redemptions and calls.
-    ShuttingDown,
-    /// It has broken its references, and notifies its peers.
-    Closed,
 }
 
 impl Tables {
@@ -108,7 +105,7 @@ impl Tables {
                 let error = Box::new(ReferenceError::InvalidCertificate);
                 self.outbox.post_to_export(redemption.fork.address, ExportMessage::Refuse { error, is_proof: false });
             }
-            SessionMessage::Resolve(_, offer) => self.discard_offer(*offer),
+            SessionMessage::Resolve(_, offer) => self.outbox.discard_offer(*offer),
             _ => {}
         }
     }

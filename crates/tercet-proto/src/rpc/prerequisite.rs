@@ -43,7 +43,7 @@ impl Prerequisite {
 
     /// Returns what the frame of the call at `dependent` names. The host forgets a drop once the holder knows of it, so the
     /// call then names itself.
-    pub(in crate::rpc) fn select_position(&self, dependent: Position) -> Option<Position> {
+    pub(super) fn select_position(&self, dependent: Position) -> Option<Position> {
         match self.0.is_dropped.get() {
             None => Some(self.0.position),
             Some(true) => Some(dependent),

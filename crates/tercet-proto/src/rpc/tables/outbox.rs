@@ -5,9 +5,12 @@ use std::sync::Arc;
 
 use slotmap::{Key, SecondaryMap};
 
-use super::{ExportMessage, HolderMessage, PartitionMessage, Revocation, SessionMessage, Task};
+use super::message::{ExportMessage, HolderMessage, PartitionMessage, SessionMessage, Task};
 use crate::io::{SessionKey, select_accepting_partition};
+use crate::rpc::holder::Offer;
 use crate::rpc::ids::{ExportAddress, SessionAddress};
+use crate::rpc::node::Target;
+use crate::rpc::rights::Revocation;
 use crate::{Event, ForeignGift, NodeId, ReferenceError, ReferenceId, StreamError, StreamId};
 
 #[derive(Default)]
@@ -23,7 +26,7 @@ pub(in crate::rpc) struct Outbox {
 }
 
 impl Outbox {
-    pub(super) fn new(partition: u8, partition_count: u8) -> Self {
+    pub(in crate::rpc) fn new(partition: u8, partition_count: u8) -> Self {
         Self { partition, partition_count, ..Self::default() }
     }
 
@@ -89,18 +92,18 @@ impl Outbox {
         self.push(Task::FailStream(id, Box::new(error)));
     }
 
-    pub(super) fn has_work(&self) -> bool {
+    pub(in crate::rpc) fn has_work(&self) -> bool {
         self.tasks.len() + self.local_messages.len() + self.references.order.len() > 0
     }
 
     /// Whether anything waits to be polled, other than messages for other partitions.
-    pub(super) fn is_pending(&self) -> bool {
+    pub(in crate::rpc) fn is_pending(&self) -> bool {
         self.has_work() || self.sessions.order.len() + self.events.len() > 0
     }
 
     /// References come last, so that they see the effects that were queued before them.
     #[inline]
-    pub(super) fn poll_task(&mut self) -> Option<Task> {
+    pub(in crate::rpc) fn poll_task(&mut self) -> Option<Task> {
         let task = self.tasks.pop_front().or_else(|| self.local_messages.pop_front());
         task.or_else(|| self.references.pop().map(Task::AdvanceReference))
     }
@@ -110,6 +113,25 @@ impl Outbox {
             self.local_messages.push_back(message);
         } else {
             self.remote_messages.push_back((partition.into(), PartitionMessage(message)));
+        }
+    }
+
+    pub fn discard_offer(&mut self, offer: Offer) {
+        if let Offer::Fork { gift, .. } | Offer::Deferred { gift, .. } = offer {
+            self.release_foreign_gift(*gift);
+        }
+    }
+
+    /// Releases the gift of a publication that was removed, or repeats the lookups.
+    pub fn release_target(&mut self, target: Target) {
+        match target {
+            Target::Gift(gift) => self.release_foreign_gift(gift),
+            Target::Awaited { lookups, .. } => {
+                for (id, fork) in lookups {
+                    self.post_to_holder(self.partition, HolderMessage::Lookup(id, fork));
+                }
+            }
+            Target::Stopped => {}
         }
     }
 }

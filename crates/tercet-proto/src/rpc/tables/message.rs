@@ -2,17 +2,17 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::crypto::Tag;
 use crate::io::SessionKey;
+use crate::rpc::fork::{BusyReport, Fork, Parent, Redemption};
 use crate::rpc::frame::{CallUpdate, RevokedSerials};
-use crate::rpc::holder::{DeferredGift, ExecutionBound, FencedGift, HostGeneration, Import, Offer};
-use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial, SessionAddress};
-use crate::rpc::node::{Object, Rights};
-use crate::rpc::session::{BusyReport, Fork, Parent, Redemption};
+use crate::rpc::gift::FencedGift;
+use crate::rpc::holder::{DeferredGift, ExecutionBound, HostGeneration, Import, Offer};
+use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial};
+use crate::rpc::node::Object;
+use crate::rpc::rights::{Revocation, Rights};
 use crate::{CallId, ClassId, NodeId, ReferenceError, ReferenceId, RevokerId, SessionId, StreamError, StreamId, Time};
 
 /// A message from one partition of a node to another.
@@ -95,28 +95,6 @@ pub(in crate::rpc) enum ExportMessage {
     LendClass(ClassId, Option<Position>),
     /// The export acknowledges it once it can start no further handler.
     Revoke(Arc<Revocation>),
-}
-
-/// The last export that acknowledges a revocation confirms it to `issuer`.
-pub(in crate::rpc) struct Revocation {
-    pub issuer: SessionAddress,
-    pub revoker: RevokerId,
-    /// The state directory's log had no room for it.
-    is_withheld: AtomicBool,
-}
-
-impl Revocation {
-    pub fn new(issuer: SessionAddress, revoker: RevokerId) -> Arc<Self> {
-        Arc::new(Self { issuer, revoker, is_withheld: false.into() })
-    }
-
-    pub fn withhold_confirmation(&self) {
-        self.is_withheld.store(true, Relaxed);
-    }
-
-    pub fn may_confirm(&self) -> bool {
-        !self.is_withheld.load(Relaxed)
-    }
 }
 
 /// To the partition that holds a reference.

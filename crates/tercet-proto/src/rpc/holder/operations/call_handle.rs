@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use super::{UnreadError, compute_retention};
-use crate::rpc::call_terms::CallEvent;
-use crate::rpc::holder::{Call, ExecutionBound, Prerequisite};
-use crate::rpc::partition::{Tables, Task};
+use super::{calls, timeouts, truncation};
+use crate::rpc::call_terms::{CallEvent, compute_retention};
+use crate::rpc::holder::call::Call;
+use crate::rpc::holder::calls::UnreadError;
+use crate::rpc::holder::execution_bound::ExecutionBound;
+use crate::rpc::prerequisite::Prerequisite;
+use crate::rpc::tables::{Tables, Task};
 use crate::{CallError, CallId, ReferenceError, StreamError, Time, UnknownReason};
 
 /// The operations on one outgoing call. They ignore a call that has ended.
@@ -31,7 +34,7 @@ impl CallHandle<'_> {
     pub fn apply_timeout(&mut self) -> Option<Time> {
         let deadline = self.tables.calls.find_pending(self.id)?.deadline();
         if deadline <= self.tables.now {
-            self.tables.handle_holder_timeouts();
+            timeouts::handle_holder_timeouts(self.tables);
         }
         Some(deadline).filter(|&deadline| deadline < Time::MAX)
     }
@@ -56,7 +59,7 @@ impl CallHandle<'_> {
         let Tables { calls, outbox, budgets, .. } = self.tables;
         let call = match calls.unread_errors.remove(&self.id) {
             Some(UnreadError { reference, position, is_dropped: true, .. }) => {
-                return self.tables.truncate_reference(reference, position, ReferenceError::CallDropped);
+                return truncation::truncate_reference(self.tables, reference, position, ReferenceError::CallDropped);
             }
             Some(_) => calls.entries.get_mut(self.id),
             None => calls.find_pending(self.id),
@@ -137,10 +140,14 @@ impl CallHandle<'_> {
         }
         if is_pending || call.delays_drain || (was_ignored && call.is_listed()) {
             // A call that has timed out unsent while nobody waited for it has kept its streams and its promise.
-            self.tables.fail_call_streams(self.id, &StreamError::Aborted("its call was cancelled".into()));
-            self.tables.break_promise(self.id, ExecutionBound::None);
+            self.tables.calls.fail_streams(
+                &mut self.tables.outbox,
+                self.id,
+                &StreamError::Aborted("its call was cancelled".into()),
+            );
+            self.tables.calls.break_promise(&mut self.tables.outbox, self.id, ExecutionBound::None);
             if is_pending {
-                self.tables.report_outcome(self.id, Err(CallError::OutcomeUnknown(UnknownReason::Cancelled)));
+                calls::report_outcome(self.tables, self.id, Err(CallError::OutcomeUnknown(UnknownReason::Cancelled)));
             }
             self.tables.calls.set_drain_delay(self.id, false);
             self.tables.calls.entries[self.id].apply_event(&mut self.tables.outbox, CallEvent::Cancel);

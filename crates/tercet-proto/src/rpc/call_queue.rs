@@ -3,17 +3,16 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 
-use super::Context;
+use super::call_terms::CallTerms;
+use super::spare::SpareBuffers;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::link::LinkHandle;
-use crate::rpc::call_terms::CallTerms;
 use crate::rpc::ids::{Position, ReferenceNumber};
-use crate::rpc::spare::SpareBuffers;
 use crate::timings::RequestClock;
 use crate::{IncomingMessage, MethodName, StreamId, Time};
 
 /// What the host keeps of a call until it replies.
-pub(in crate::rpc) struct IncomingCall {
+pub(super) struct IncomingCall {
     pub position: Position,
     pub method: MethodName,
     pub terms: CallTerms,
@@ -35,20 +34,11 @@ impl IncomingCall {
     pub fn deadline(&self) -> Option<Time> {
         Some(self.made_at + self.terms.timeout()).filter(|&deadline| deadline < Time::MAX && !self.terms.has_streams())
     }
-
-    /// Suspends the timeouts of the streams while the call is queued, if its terms say so.
-    #[inline]
-    pub fn suspend_stream_timeouts(&self, context: &mut Context, is_queued: bool) {
-        let is_suspended = is_queued && self.terms.suspends_timeouts();
-        for &id in self.attachments.iter().flat_map(|attachments| &attachments.streams) {
-            context.with_streams(|streams, context| streams.set_parked(context, id, is_suspended));
-        }
-    }
 }
 
 /// How the throttling of its session has affected a running call.
 #[derive(Clone, Copy, PartialEq)]
-pub(in crate::rpc) enum Schedule {
+pub(super) enum Schedule {
     Normal,
     /// Its handler is not polled until its result has room.
     Suspended,
@@ -59,11 +49,11 @@ pub(in crate::rpc) enum Schedule {
 }
 
 /// Present if a call has streams, through which its handler can wait for the caller.
-pub(in crate::rpc) struct Attachments {
+pub(super) struct Attachments {
     pub streams: Vec<StreamId>,
 }
 
-pub(in crate::rpc) struct QueuedCall {
+pub(super) struct QueuedCall {
     pub call: IncomingCall,
     pub metadata: Box<[u8]>,
     pub message: IncomingMessage,
@@ -92,15 +82,6 @@ impl QueuedCall {
         }
     }
 
-    /// Lets the channels of a detached call outlast its wait.
-    #[inline]
-    pub fn update_channels(&self, context: &mut Context) {
-        self.call.suspend_stream_timeouts(context, true);
-        if let Some((id, _)) = self.missing_payload {
-            context.with_streams(|streams, context| streams.set_retained(context, id, self.call.terms.is_detached()));
-        }
-    }
-
     /// Restarts the timeout at the latest packet of `link`. It restarts no further if that packet is older than it.
     pub fn restart_timeout(&mut self, link: &LinkHandle) {
         (self.call.made_at, self.caller_time) = (link.now(), link.latest_peer_time());
@@ -115,10 +96,10 @@ pub(super) fn estimate_local_time(link: &LinkHandle, peer_time: Time) -> Time {
     link.now().saturating_sub(link.estimate_max_peer_time() - peer_time)
 }
 
-pub(in crate::rpc) type SpareQueues = SpareBuffers<LazyBox<Calls>>;
+pub(super) type SpareQueues = SpareBuffers<LazyBox<Calls>>;
 
 #[derive(Default, derive_more::Deref)]
-pub(in crate::rpc) struct CallQueue {
+pub(super) struct CallQueue {
     pub next_position: Position,
     pub last_started: Position,
     /// Allocated only while there are calls. Other modules can only read them.
@@ -127,7 +108,7 @@ pub(in crate::rpc) struct CallQueue {
 }
 
 #[derive(smart_default::SmartDefault)]
-pub(in crate::rpc) struct Calls {
+pub(super) struct Calls {
     pub queued: VecDeque<QueuedCall>,
     incomplete: BTreeSet<Position>,
     /// Each prerequisite of a queued call, with the position of that call.

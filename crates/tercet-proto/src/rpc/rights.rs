@@ -1,18 +1,22 @@
 //! What a chain of gifts allows, and who can revoke it.
 
+use std::hash::Hash;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 
-use super::lock;
-use crate::rpc::classes::{StoredClasses, create_error};
-use crate::rpc::ids::ExportAddress;
-use crate::rpc::persistence::RevokerName;
+use super::classes::{StoredClasses, create_error};
+use super::ids::{ExportAddress, SessionAddress};
+use super::lock::lock;
+use crate::identity::Incarnation;
 use crate::small_map::SmallMap;
 use crate::traffic_class::ClassTag;
-use crate::{ClassId, ClassSet, ClassTable, Grant, Limit, ReferenceError, RejectReason, RevokerId, Time};
+use crate::wire::wire_struct;
+use crate::{ClassId, ClassSet, ClassTable, Grant, Limit, NodeId, ReferenceError, RejectReason, RevokerId, Time};
 
 /// The intersection of the grants along a chain of gifts.
 #[derive(Clone, smart_default::SmartDefault)]
-pub(in crate::rpc) struct Rights {
+pub(super) struct Rights {
     /// Absent if only the lifetime is restricted.
     restrictions: Option<Arc<Restrictions>>,
     #[default(Time::MAX)]
@@ -124,12 +128,12 @@ impl Rights {
     }
 }
 
-pub(in crate::rpc) type GroupMembers = SmallMap<ExportAddress, ()>;
+pub(super) type GroupMembers = SmallMap<ExportAddress, ()>;
 
 /// The exports, in any partition, that one revoker ends; `None` once it has.
 ///
 /// An export joins before it starts a call, so a revocation either finds it or makes it fail to join.
-pub(in crate::rpc) struct RevocationGroup {
+pub(super) struct RevocationGroup {
     members: Mutex<Option<GroupMembers>>,
     /// Present if the revoker works at later incarnations too.
     name: Option<Box<RevokerName>>,
@@ -148,5 +152,38 @@ impl RevocationGroup {
     /// Returns the members, and admits no further ones.
     pub fn revoke(&self) -> GroupMembers {
         lock(&self.members).take().unwrap_or_default()
+    }
+}
+
+/// Names a revoker in every session of its giver, with every incarnation of the host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct RevokerName {
+    pub giver: NodeId,
+    pub incarnation: Incarnation,
+    pub partition: u8,
+    pub id: RevokerId,
+}
+
+wire_struct!(RevokerName { giver, incarnation, partition, id });
+
+/// The last export that acknowledges a revocation confirms it to `issuer`.
+pub(super) struct Revocation {
+    pub issuer: SessionAddress,
+    pub revoker: RevokerId,
+    /// The state directory's log had no room for it.
+    is_withheld: AtomicBool,
+}
+
+impl Revocation {
+    pub fn new(issuer: SessionAddress, revoker: RevokerId) -> Arc<Self> {
+        Arc::new(Self { issuer, revoker, is_withheld: false.into() })
+    }
+
+    pub fn withhold_confirmation(&self) {
+        self.is_withheld.store(true, Relaxed);
+    }
+
+    pub fn may_confirm(&self) -> bool {
+        !self.is_withheld.load(Relaxed)
     }
 }

@@ -1,0 +1,51 @@
+//! What lets a holder reach a later incarnation of its host.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::crypto::Secret;
+use crate::identity::Incarnation;
+use crate::{Address, NodeId, PeerDescription, ReferenceError, Time};
+
+/// Admits a handshake with any later incarnation of a host.
+pub(in crate::rpc) struct HostCredential {
+    pub generation: HostGeneration,
+    pub incarnation: Incarnation,
+    pub addresses: Vec<Address>,
+    pub identifier: Vec<u8>,
+    pub key: Secret,
+    /// The node that has introduced the host, for this node's peer filter.
+    pub giver: Option<NodeId>,
+    pub lifetime: Duration,
+    pub expiry: Time,
+}
+
+impl HostCredential {
+    pub(super) fn create_timeout_error(&self, timeout: Duration) -> ReferenceError {
+        let peer = PeerDescription::new(self.generation.host, self.addresses.clone()).into();
+        ReferenceError::RestoreTimeout { timeout, peer }
+    }
+}
+
+/// One process of a host, by its position among those of its state directory.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::rpc) struct HostGeneration {
+    pub host: NodeId,
+    pub fingerprint: [u8; 8],
+    pub number: u64,
+}
+
+impl HostGeneration {
+    /// Whether this process has started after `other` had ended, with the same state.
+    pub fn succeeds(self, other: Self) -> bool {
+        (self.host, self.fingerprint) == (other.host, other.fingerprint) && self.number > other.number
+    }
+}
+
+pub(in crate::rpc) struct RestoreToken {
+    /// It expires with the token.
+    pub credential: Arc<HostCredential>,
+    pub bytes: Box<[u8]>,
+    /// When a host's loader first failed for it.
+    pub first_failure: Option<Time>,
+}
