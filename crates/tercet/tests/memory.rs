@@ -135,25 +135,41 @@ fn memory_of_a_stream_does_not_depend_on_its_length() {
     });
 }
 
+/// Advances the paused clock by `millisecond_count`, and lets the nodes exchange their packets after each millisecond.
+async fn advance_clock(millisecond_count: usize) {
+    for _ in 0..millisecond_count {
+        tokio::time::advance(Duration::from_millis(1)).await;
+        for _ in 0..8 {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
 #[test]
 fn idle_session_with_one_reference_takes_at_most_3_kib() {
-    const MEMBER_COUNT: usize = 50;
+    const MEMBER_COUNT: u8 = 50;
     run_alone(Config::default(), async |_host, _sink| {
+        // The result depends on the clock and the keys. A blocking job keeps the paused clock from advancing by itself.
+        tokio::time::pause();
+        let (_stop_sender, stop) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || stop.recv());
         let (mut nodes, mut uris, mut references) = (Vec::new(), Vec::new(), Vec::<SinkRef>::new());
-        for _ in 0..MEMBER_COUNT {
-            let host = Node::bind("127.0.0.1:0").await.unwrap();
+        let create_builder = |seed| Node::builder().key(NodeKey::from_bytes([seed; 32]));
+        for index in 0..MEMBER_COUNT {
+            let host = create_builder(index).listen(([127, 0, 0, 1], 0).into()).start().await.unwrap();
             uris.push(host.publish("sink", &SinkRef::new(&host, NullSink)).unwrap());
-            nodes.push((host, start_client().await));
+            nodes.push((host, create_builder(MEMBER_COUNT + index).start().await.unwrap()));
         }
-        sleep(Duration::from_millis(200)).await;
+        advance_clock(200).await;
         let heap_before = get_heap_bytes();
         for (_, client) in &nodes {
             for uri in &uris {
                 references.push(client.connect(uri).await.unwrap());
+                advance_clock(1).await;
             }
         }
-        // The latest sessions are not idle at once, and their share depends on the machine's speed.
-        sleep(Duration::from_secs(2)).await;
+        // The latest sessions are not idle at once.
+        advance_clock(3000).await;
         let session_bytes = (get_heap_bytes() - heap_before) / (2 * references.len() as i64);
         println!("{} idle sessions: {session_bytes} bytes each, as the mean of both sides", references.len());
         assert!(session_bytes <= 3072);
