@@ -2,6 +2,8 @@
 
 #[path = "../../tercet/tests/support/address.rs"]
 mod address;
+#[path = "../../tercet/tests/support/memory_directory.rs"]
+mod memory_directory;
 
 use std::process::Stdio;
 use std::sync::{Arc, Mutex};
@@ -162,7 +164,7 @@ async fn upgrade_and_roll_back_each_node_after_a_kill() -> Result<()> {
 #[tokio::test]
 #[ignore = "needs the previous release; run scripts/check-upgrade"]
 async fn take_over_a_host_whose_holder_has_the_previous_release() -> Result<()> {
-    let (directory, entries) = (tempfile::tempdir()?, Arc::<Mutex<Vec<u64>>>::default());
+    let (directory, entries) = (memory_directory::create_memory_directory("state"), Arc::<Mutex<Vec<u64>>>::default());
     let stored_entries = entries.clone();
     let builder = Node::builder().key(NodeKey::generate()).listen("127.0.0.1:0".parse()?);
     let builder = builder.state_directory(directory.path()).object_loader(move |node, _| {

@@ -12,5 +12,5 @@ still gets one round trip, up to 3 s.
 
 **Cost.** On such a path, a node that awaits an answer sends up to four pings a second instead of one.
 
-**Tests.** `silent_host_is_suspect_in_time_on_a_long_round_trip`, and the simulator's
+**Tests.** The simulator's
 `host_on_a_long_round_trip_is_suspect_only_after_a_silence_of_two_and_a_half_seconds`.

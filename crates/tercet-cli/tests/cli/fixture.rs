@@ -167,11 +167,15 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn start() -> Self {
+        Self::start_in(TempDir::new().unwrap())
+    }
+
+    pub fn start_in(directory: TempDir) -> Self {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let key = NodeKey::generate();
         let builder = Node::builder().name("shard-3").key(key.clone()).listen(crate::address::allocate_address());
         let node = runtime.block_on(builder.start()).unwrap();
-        let fixture = Self { node, total: Arc::default(), directory: TempDir::new().unwrap(), runtime };
+        let fixture = Self { node, total: Arc::default(), directory, runtime };
 
         let node = &fixture.node;
         let service = ServiceRef::new(node, Server { node: node.clone(), total: fixture.total.clone() });

@@ -6,6 +6,8 @@ mod blob;
 mod call;
 mod fixture;
 mod fleet;
+#[path = "../../../tercet/tests/support/memory_directory.rs"]
+mod memory_directory;
 mod messages;
 mod monitor;
 mod offline;

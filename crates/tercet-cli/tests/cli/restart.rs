@@ -65,7 +65,7 @@ fn start_host(fixture: &Fixture, role: &str) -> Child {
 
 #[test]
 fn no_call_fails_during_takeovers() {
-    let fixture = Fixture::start();
+    let fixture = Fixture::start_in(crate::memory_directory::create_memory_directory("host"));
     let mut host = start_host(&fixture, "planned");
     crate::fixture::wait_until(|| fs::exists(fixture.get_path("doubler.uri")).unwrap());
     for _ in 0..2 {

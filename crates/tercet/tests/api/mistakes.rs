@@ -43,11 +43,14 @@ async fn misspelled_grant_fails_wherever_a_gift_is_made() -> Result<()> {
     Ok(())
 }
 
+/// The host names the earlier call after half of this, so the test tolerates a stall of the other half.
+const BLOCKED_CALL_TIMEOUT: Duration = Duration::from_secs(6);
+
 #[tokio::test]
 async fn timeout_names_the_earlier_call() -> Result<()> {
     let (_client, host) = start_pair().await;
     host.service.append_after_permit(1).detach()?;
-    let error = host.service.with_timeout(Duration::from_millis(300)).read_log().await.unwrap_err();
+    let error = host.service.with_timeout(BLOCKED_CALL_TIMEOUT).read_log().await.unwrap_err();
     assert_contains(error, "append_after_permit");
     Ok(())
 }
@@ -58,7 +61,7 @@ async fn timeout_of_a_gift_names_the_call_before_its_fence() -> Result<()> {
     host.service.append_after_permit(1).detach()?;
     let gift = recipient.receive_gift(&host.service).await;
     gift.ready().await?;
-    assert_contains(gift.with_timeout(Duration::from_secs(1)).read_log().await.unwrap_err(), "append_after_permit");
+    assert_contains(gift.with_timeout(BLOCKED_CALL_TIMEOUT).read_log().await.unwrap_err(), "append_after_permit");
     Ok(())
 }
 

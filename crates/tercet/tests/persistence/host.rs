@@ -15,6 +15,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
 pub use crate::address::allocate_address;
+pub use crate::memory_directory::create_memory_directory;
 
 const DIRECTORY_VARIABLE: &str = "TERCET_TEST_HOST_DIRECTORY";
 pub const TIMEOUT: Duration = Duration::from_secs(20);
@@ -175,7 +176,7 @@ impl Host {
 
     /// Starts a host that hands its node over. The path of its state directory is too long for a socket address.
     pub async fn start_restartable(config: &str, grace_period: Duration) -> Self {
-        let directory = TempDir::with_prefix("x".repeat(120)).unwrap();
+        let directory = create_memory_directory(&"x".repeat(120));
         std::fs::write(directory.path().join("grace_period_ms"), grace_period.as_millis().to_string()).unwrap();
         Self::start_in(directory, config).await
     }

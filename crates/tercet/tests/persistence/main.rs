@@ -14,6 +14,8 @@ mod address;
 mod directory;
 mod host;
 mod instances;
+#[path = "../support/memory_directory.rs"]
+mod memory_directory;
 mod restart;
 mod restart_faults;
 mod restart_races;

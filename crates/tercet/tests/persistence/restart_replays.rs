@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tercet::*;
 use tokio::net::UdpSocket;
 
-use crate::host::{allocate_address, start_node};
+use crate::host::{allocate_address, create_memory_directory, start_node};
 
 #[interface]
 trait Total {
@@ -41,7 +41,7 @@ async fn take_over(host: &Node, builder: &NodeBuilder) -> Node {
 
 #[tokio::test]
 async fn successors_run_no_call_of_a_replayed_datagram() {
-    let (directory, total) = (tempfile::tempdir().unwrap(), Arc::<AtomicU64>::default());
+    let (directory, total) = (create_memory_directory("state"), Arc::<AtomicU64>::default());
     let relay = UdpSocket::bind(allocate_address()).await.unwrap();
     let builder = create_builder(&directory, total.clone()).advertise(relay.local_addr().unwrap().into());
     let mut host = builder.clone().start().await.unwrap();
@@ -89,7 +89,7 @@ async fn successors_run_no_call_of_a_replayed_datagram() {
 #[tokio::test]
 async fn eviction_that_is_confirmed_during_a_takeover_ends_tokens_and_certificates() {
     let run_case = async |yield_count: u32| {
-        let directory = tempfile::tempdir().unwrap();
+        let directory = create_memory_directory("state");
         let builder = create_builder(&directory, Arc::default());
         let (host, giver, recipient) = (builder.clone().start().await.unwrap(), start_node().await, start_node().await);
         let counter: TotalRef = giver.connect(&publish_total(&host).await).await.unwrap();

@@ -134,16 +134,3 @@ async fn blocked_udp_delays_only_the_first_session() {
     println!("first results after {durations:?} ms");
     assert_matches!(&durations[..], [..500, ..100, ..100]);
 }
-
-#[tokio::test]
-async fn silent_host_is_suspect_in_time_on_a_long_round_trip() {
-    let [caller, host] = Peer::start_group().await;
-    caller.set_conditions_with(&host, Conditions { delay: Duration::from_millis(700), ..Conditions::HEALTHY });
-    let store = caller.connect_to(&host).await;
-    store.append(1).await.unwrap();
-    caller.set_conditions_with(&host, Conditions::CUT);
-    let _call = store.append(2);
-    let suspicion = store.wait_for_state(|state| *state == tercet::ReferenceState::Suspect);
-    let result = tokio::time::timeout(Duration::from_millis(2600), suspicion).await;
-    assert!(result.is_ok(), "the silent host is not suspect after 2.5 s");
-}
