@@ -455,7 +455,9 @@ async fn record_that_a_lookup_has_returned_outlasts_its_only_shard() {
     let (shards, record) =
         (connect_shards(&fixture.cluster).await, Record { version: u64::MAX, content: "new".into() });
     shards[0].write_record_copy(fixture.client.shard_map().version(), key, record, false).await.unwrap().unwrap();
-    assert_eq!(fixture.client.read_record(key).await.unwrap().unwrap(), "new");
+    // The other shards decide a lookup that the first answers late.
+    let wait_for_new_record = async { while fixture.client.read_record(key).await.unwrap().unwrap() != "new" {} };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_new_record).await.unwrap();
     fixture.kill_shard(0).await;
     assert_eq!(connect_client(&fixture.cluster).await.read_record(key).await.unwrap().unwrap(), "new");
 }
