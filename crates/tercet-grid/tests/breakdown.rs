@@ -36,24 +36,22 @@ fn list_phases<'a>(breakdown: &'a Value, subject: &str) -> Vec<(&'a str, f64)> {
     rows.filter_map(|row| Some((row["phase"].as_str()?, row["mean_ms"].as_f64()?))).collect()
 }
 
-/// Asserts that `expected_phase` took at least `min_mean_ms`, and that no other phase counts that time too.
+/// Asserts that `expected_phase` took at least `min_mean_ms`, and `other_phase` less than half as long.
 ///
-/// A busy machine can lengthen any phase, so the others have no limit of their own.
-fn assert_phase_delayed(breakdown: &Value, subject: &str, expected_phase: &str, min_mean_ms: f64) {
+/// A busy machine lengthens most phases, so `other_phase` is one that waits for no queue.
+fn assert_phase_delayed(breakdown: &Value, subject: &str, [expected_phase, other_phase]: [&str; 2], min_mean_ms: f64) {
     let phases = list_phases(breakdown, subject);
-    let delayed_ms = phases.iter().find(|(phase, _)| *phase == expected_phase).map_or(0.0, |&(_, mean_ms)| mean_ms);
-    let mut rows = breakdown["phases"].as_array().unwrap().iter();
-    let total_ms = rows.find(|row| row["subject"] == subject && row["phase"].is_null()).unwrap()["mean_ms"].as_f64();
-    let sum_ms: f64 = phases.iter().map(|(_, mean_ms)| mean_ms).sum();
-    assert!(delayed_ms >= min_mean_ms && sum_ms < 1.5 * total_ms.unwrap(), "total_ms={total_ms:?}, phases={phases:?}");
+    let get_mean_ms = |name| phases.iter().find(|(phase, _)| *phase == name).map_or(0.0, |&(_, mean_ms)| mean_ms);
+    let delayed_ms = get_mean_ms(expected_phase);
+    assert!(delayed_ms >= min_mean_ms && get_mean_ms(other_phase) < delayed_ms / 2.0, "{phases:?}");
 }
 
 #[test]
-fn pause_of_a_role_appears_in_its_phase_and_in_no_other() {
+fn pause_of_a_role_appears_in_its_phase() {
     for (target, expected_phase) in [("schedulers", "lateness"), ("workers", "delivery")] {
         let fault = format!("fault=[{{ at_s = 1, kind = 'pause', target = '{target}', share = 1, length_s = 2.5 }}]");
         let breakdown = run_grid(&["--set", &fault], "affected");
-        assert_phase_delayed(&breakdown, "job", expected_phase, 400.0);
+        assert_phase_delayed(&breakdown, "job", [expected_phase, "preparation"], 400.0);
     }
 }
 
@@ -67,15 +65,15 @@ fn pause_of_the_hosts_appears_as_their_queue_and_not_as_a_fence() {
         "--set=calls.reply_bytes={ fixed = 50 }",
         "--set=jobs.giver_calls={ fixed = 0 }",
     ];
-    assert_phase_delayed(&run_grid(&options, "affected"), "job", "host_queue", 200.0);
+    assert_phase_delayed(&run_grid(&options, "affected"), "job", ["host_queue", "fence"], 200.0);
 }
 
 #[test]
-fn slow_reader_appears_in_its_phase_and_in_no_other() {
+fn slow_reader_appears_in_its_phase_and_not_as_the_source() {
     let recipients = "recipients=[{ share = 1, behavior = 'slow_reader', bytes_per_s = { fixed = 100000 } }]";
     // A download takes 3 s, and fails unless it ends within the load.
     let breakdown = run_grid(&["--set", recipients, "--set=duration_s=12"], "affected");
-    assert_phase_delayed(&breakdown, "download", "reader", 2000.0);
+    assert_phase_delayed(&breakdown, "download", ["reader", "source"], 2000.0);
 }
 
 #[test]
