@@ -83,10 +83,13 @@ wait_for_first_start() {
     until [[ -s $directory/starts ]]; do sleep 0.02; done
 }
 
+# The build ends only after the first round, however fast the machine is.
 take_over_shards() {
+    local status=0
     wait_for_first_start
-    "$program" restart "$directory/cluster" shard
-    "$program" restart "$directory/cluster" shard
+    "$program" restart "$directory/cluster" shard || status=$?
+    rm "$directory/starts.blocked"
+    ((status == 0)) && "$program" restart "$directory/cluster" shard
 }
 
 # A file in place of its directory makes every restart of the shard fail.
@@ -136,6 +139,7 @@ if $has_faults; then
     echo "restarts: $(grep -c '^restarting' "$directory/cluster.log")"
 else
     : >"$directory/starts"
+    touch "$directory/starts.blocked"
     take_over_shards >"$directory/restarts" &
     check_remote_build takeovers remote //:generated
     takeover_count=$(wc -l <"$directory/restarts")

@@ -44,7 +44,10 @@ def _build_graph(ctx):
     for index in range(_TOOL_ACTION_COUNT):
         command = "$1 %d | cat > $0; i=0; while [ $i -lt 2000 ]; do i=$((i+1)); done" % index
         files.append(_run_command(ctx, "tool_outputs/%d/%d" % (index // 100, index), [tool], command))
-    checksums = _run_command(ctx, "checksums", files + [large], "cksum $@ > $0")
+
+    # The build cannot end while this file exists.
+    command = "while [ -e '%s.blocked' ]; do sleep 0.05; done; cksum $@ > $0" % ctx.var["start_log"]
+    checksums = _run_command(ctx, "checksums", files + [large], command)
 
     tree = ctx.actions.declare_directory("tree")
     ctx.actions.run_shell(
