@@ -72,9 +72,11 @@ class Recipient:
     @tercet.method
     async def use(self, service: tercet.Reference) -> object:
         try:
-            return await service.echo(value="accepted")
-        except tercet.NotExecutedError as error:
+            # A call in a refused handshake has an unknown outcome if that was retransmitted.
+            await service.ready()
+        except tercet.BrokenReferenceError as error:
             return str(error)
+        return await service.echo(value="accepted")
 
 
 async def test_allowed_peers_can_change(client: tercet.Node) -> None:
