@@ -28,14 +28,20 @@ async fn concurrent_recipients_take_most_bytes_from_one_another() -> Result<()> 
 #[tokio::test]
 async fn corrupt_and_silent_peers_are_replaced() -> Result<()> {
     let (host, content) = (start_node().await?, create_content(0, 4 * MIB));
-    let blob = host.host_bytes(content.clone()).await?;
+    let (blob, gate) = GatedStorage::host(&host, &content, usize::MAX / 2).await?;
     let mut peers = Vec::new();
     for misbehavior in [Misbehavior::CorruptRanges, Misbehavior::ServeNothing].repeat(2) {
         peers.push(start_node_with(BlobConfig { misbehavior: Some(misbehavior), ..BlobConfig::default() }).await?);
         assert!(fetch_gift(&blob, &peers[peers.len() - 1]).await? == content);
     }
     let recipient = start_node().await?;
-    assert!(fetch_gift(&blob, &recipient).await? == content);
+    // The host could otherwise deliver everything before the second corrupt peer is asked.
+    gate.close();
+    let open_gate = async {
+        let _gate = gate;
+        wait_until(|| recipient.statistics().corrupt_source_count >= 2).await
+    };
+    assert!(tokio::try_join!(fetch_gift(&blob, &recipient), open_gate)?.0 == content);
     assert_eq!(recipient.statistics().corrupt_source_count, 2);
     Ok(())
 }

@@ -96,6 +96,12 @@ impl Storage for GatedStorage {
 
 pub struct Gate(Arc<GatedStorage>);
 
+impl Gate {
+    pub fn close(&self) {
+        *self.0.allowance.lock() = 0;
+    }
+}
+
 impl Drop for Gate {
     fn drop(&mut self) {
         *self.0.allowance.lock() = usize::MAX;
