@@ -36,7 +36,7 @@ pub(crate) struct Shared {
     pub has_reply_backlog: AtomicBool,
     /// Whether the driver's iterations are too slow for the timeouts of calls.
     pub is_starved: AtomicBool,
-    /// The replaced drivers that have not returned yet.
+    /// The drivers that were replaced in user code, and have not returned yet.
     pub blocked_driver_count: AtomicUsize,
     /// Has a receiver for each object that a dispatcher is dropping.
     pub running_destructors: watch::Sender<()>,

@@ -17,7 +17,7 @@ use super::classes::Slice;
 use super::event::{Notification, convert_event};
 use super::lone_caller::Callers;
 use super::request::{run_destructor, start_request};
-use super::watchdog::Heartbeat;
+use super::watchdog::{Activity, Heartbeat};
 use crate::node::WeakNode;
 use crate::object::HostedObject;
 use crate::shared::{Shared, State, StateGuard};
@@ -49,7 +49,7 @@ pub(super) struct Dispatcher {
     pub input_duration: Duration,
     /// The next time slice starts with this reading of the clock, since only a short read has followed it.
     pub recent_time: Option<Time>,
-    /// Set in a driver's first iteration if its predecessor has run user code, which may block this one at once too.
+    /// Set in a driver's first iteration if a handler or destructor has blocked its predecessor, and may block this one too.
     /// That iteration starts none.
     pub is_catching_up: bool,
     /// The driver has woken a task that may be in this thread's LIFO slot.
@@ -162,9 +162,11 @@ impl Dispatcher {
             drop(state);
 
             if wakes_tasks {
+                heartbeat.record_activity(Activity::Notifying);
                 self.notifications.drain(..).for_each(|notification| notification.deliver(&self.node));
                 // A late driver can start its next handler without a yield.
                 self.has_woken_task = true;
+                heartbeat.record_activity(Activity::Serving);
             }
             if is_finished {
                 return has_more_work;
@@ -172,7 +174,7 @@ impl Dispatcher {
             if (has_more_work && self.try_start_helper(spare_threads)) | std::mem::take(&mut self.has_woken_task) {
                 shared.runtime.share_woken_task();
             }
-            heartbeat.has_run_user_code.store(true, Relaxed);
+            heartbeat.record_activity(Activity::Handling);
             let (node, start) = (node.get_or_init(|| self.node.upgrade()), now);
             if let (Some(request), Some(target)) = (request, target) {
                 let Request { caller, class, .. } = request;

@@ -164,7 +164,7 @@ impl Driver {
         self.dispatcher.is_catching_up = is_catching_up;
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         self.shared.mailbox.set_driver_waker(|| self.heartbeat.record_progress().then_some(waker));
-        self.run_iterations().await;
+        self.heartbeat.clone().watch_future(self.run_iterations()).await;
         self.offload.finish_work();
         // The next driver must send what this one has left, and register with the socket again.
         self.shared.update(|_| {});

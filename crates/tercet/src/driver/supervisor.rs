@@ -19,7 +19,7 @@ use super::listener::accept_connections;
 use super::offload::Offload;
 use super::platform::{DatagramSocket, Sockets};
 use super::request::{BLOCKING_THRESHOLD, log_blocking};
-use super::watchdog::Heartbeat;
+use super::watchdog::{Activity, Heartbeat};
 use crate::node::WeakNode;
 use crate::own_thread::OwnThread;
 use crate::persistence::Restart;
@@ -264,7 +264,7 @@ async fn supervise_drivers(node: WeakNode, socket: Arc<dyn DatagramSocket>, thre
         let mut driver = shared
             .runtime
             .spawn(Driver::new(node.clone(), &socket, offload.clone(), heartbeat.clone()).run(is_catching_up));
-        tokio::select! {
+        let activity = tokio::select! {
             biased;
             result = &mut driver => {
                 if result.is_err_and(|error| error.is_panic()) {
@@ -273,15 +273,17 @@ async fn supervise_drivers(node: WeakNode, socket: Arc<dyn DatagramSocket>, thre
                 return;
             }
             () = &mut error_reports => return,
-            () = heartbeat.clone().retire_when_blocked(shared) => {}
-        }
+            activity = heartbeat.retire_when_blocked(shared) => activity,
+        };
         // Drivers that are only preempted must not keep each other from starting calls.
-        is_catching_up = heartbeat.has_run_user_code.load(Relaxed);
-        shared.blocked_driver_count.fetch_add(1, Relaxed);
+        is_catching_up = activity == Activity::Handling;
+        // A suspended driver has no thread, and ends at its next poll.
+        let thread_count = usize::from(activity != Activity::Waiting);
+        shared.blocked_driver_count.fetch_add(thread_count, Relaxed);
         let node = node.clone();
         let join_driver = async move {
             join_replaced_driver(&node, driver).await;
-            node.shared().blocked_driver_count.fetch_sub(1, Relaxed);
+            node.shared().blocked_driver_count.fetch_sub(thread_count, Relaxed);
             node.shared().mailbox.notify();
         };
         while replaced_drivers.try_join_next().is_some() {}
