@@ -352,6 +352,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [light-client](bugs/driver-starvation/light-client.md) | An overloaded host refused a light client |
 | [nested-blocking](bugs/driver-starvation/nested-blocking.md) | Handlers that blocked on nested calls stopped the node for good |
 | [port-after-shutdown](bugs/driver-starvation/port-after-shutdown.md) | A node's port could stay bound after `shutdown` had returned |
+| [replaced-busy-drivers](bugs/driver-starvation/replaced-busy-drivers.md) | A host without enough CPU time completed handshakes, but started no calls |
 | [rolling-restart-on-one-machine](bugs/driver-starvation/rolling-restart-on-one-machine.md) | Two fleet workloads fail on one machine |
 | [session-lockout](bugs/driver-starvation/session-lockout.md) | A starved host accepted no session, and stalled its gifts |
 | [stalled-gifts](bugs/driver-starvation/stalled-gifts.md) | A starved host delays the first calls of gifts (partly open) |
