@@ -307,6 +307,7 @@ impl Driver {
         let call_wakers = if starvation_change == Some(true) { state.calls.take_wakers() } else { Vec::new() };
         drop(state);
 
+        self.dispatcher.has_woken_task |= !call_wakers.is_empty() || is_draining;
         call_wakers.into_iter().for_each(Waker::wake);
         if has_woken_partition && is_busy {
             shared.runtime.share_woken_task();
