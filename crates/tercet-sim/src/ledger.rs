@@ -103,8 +103,12 @@ pub struct Ledger {
     pub progress_times: FxHashMap<ReferenceId, Duration>,
     /// The references that have had a call with a large argument or result.
     pub large_payload_references: FxHashSet<ReferenceId>,
-    /// When a payload that had waited for memory last got it, on any node.
-    pub payload_admitted_at: Duration,
+    /// The references that have had a call with a stream among its arguments.
+    pub stream_references: FxHashSet<ReferenceId>,
+    /// When the handoff of each reference succeeded.
+    pub confirmation_times: FxHashMap<ReferenceId, Duration>,
+    /// By node: when an incoming payload that had waited for memory last got it.
+    pub payload_admission_times: FxHashMap<usize, Duration>,
     pub restrictions: Vec<(ReferenceId, Restriction)>,
     /// The index of each call's method.
     pub methods: FxHashMap<CallId, usize>,

@@ -202,7 +202,8 @@ impl Process {
             self.messages[receiver * count + index].push_back((now + delay, message));
         }
         if let Some(time) = partition.endpoint().find_payload_admission_time() {
-            world.ledger.payload_admitted_at = world.ledger.payload_admitted_at.max(self.clock.to_true_time(time));
+            let latest = world.ledger.payload_admission_times.entry(self.node).or_default();
+            *latest = self.clock.to_true_time(time).max(*latest);
         }
         // An audit walks every table, and a wrong count persists.
         if world.random.draw_bool(0.125)

@@ -8,3 +8,10 @@ fn seeded_batch_passes_with_concurrent_streams() {
         assert!(report.coverage.get(expected).is_some_and(|&count| count > 0), "{expected}: {:#?}", report.coverage);
     }
 }
+
+#[test]
+fn count_the_timeout_of_a_queued_stream_from_a_replay_through_a_partition() {
+    for seed in [51_004_923, 51_010_082, 51_013_233, 51_017_548, 51_025_180] {
+        tercet_sim::run_seed_with_concurrent_streams(seed, false).1.unwrap();
+    }
+}

@@ -74,3 +74,8 @@ fn absent_deadline_stays_absent_in_optimized_code() {
 fn count_the_timeout_of_a_large_call_from_the_end_of_its_wait_for_memory() {
     tercet_sim::run_seed(7_136_374).unwrap();
 }
+
+#[test]
+fn count_the_timeout_of_a_large_call_from_the_confirmation_of_its_promise() {
+    tercet_sim::run_seed(50_020_601).unwrap();
+}

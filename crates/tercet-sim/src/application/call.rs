@@ -267,6 +267,9 @@ impl Application {
         });
         world.timeline.write_trace(self.node, format_args!("{call} has {} bytes", message.payload.len()));
         let effective_timeout = timeout.unwrap_or(world.scenario.timeouts().call_timeout);
+        if !message.streams.is_empty() {
+            world.ledger.stream_references.insert(call.reference);
+        }
         let event = Event::Send {
             call,
             method: method_index as u8,
@@ -295,19 +298,35 @@ fn compute_preemption(world: &World) -> Duration {
 }
 
 /// A transfer postpones its call's timeout, so the history checker cannot bound such a call. This counts from the last
-/// progress on the reference. That of a large payload is invisible, but it stops and resumes only around faults,
-/// when a replay delivers one of its packets through a partition, or when a full memory pool serves its queue.
+/// progress on the reference, or from the last of the events that restart a timeout without visible progress.
 fn assert_bounded_stall(world: &World, caller: usize, call: tercet_check::CallId, is_detached: bool) {
     let (now, scenario) = (world.timeline.now, &world.scenario);
-    let has_large_payload = world.ledger.large_payload_references.contains(&call.reference);
-    let crossings =
-        world.network.block_crossings.iter().filter(|(_, nodes)| has_large_payload && nodes.contains(&caller));
-    let fault_times =
-        world.ledger.fault_times.iter().copied().chain(crossings.map(|&(time, _)| time)).filter(|&time| time <= now);
-    let fault_times = fault_times.chain(has_large_payload.then_some(world.ledger.payload_admitted_at.min(now)));
-    let stall = now - fault_times.fold(world.ledger.progress_times[&call.reference], Duration::max);
+    let restart_times = list_restart_times(world, caller, call).into_iter().filter(|&time| time <= now);
+    let stall = now - restart_times.fold(world.ledger.progress_times[&call.reference], Duration::max);
     // Nobody awaits a detached call, so it is kept for as long as its session can recover.
     let retention = if is_detached { scenario.timeouts().lease_duration } else { Duration::ZERO };
     let bound = scenario.scale_to_slowest_clock(scenario.timeouts().call_timeout + retention + MAX_PAYLOAD_DURATION);
     assert!(stall <= bound, "{call} ended after {stall:?} without progress; its bound is {bound:?}");
+}
+
+/// Returns when a transfer of `call` may have resumed.
+fn list_restart_times(world: &World, caller: usize, call: tercet_check::CallId) -> Vec<Duration> {
+    let World { ledger, network, .. } = world;
+    let has_large_payload = ledger.large_payload_references.contains(&call.reference);
+    // The host of an unconfirmed reference is unknown.
+    let is_party = |node: &usize| ledger.confirmed_calls.get(&call).is_none_or(|nodes| nodes.contains(node));
+    let mut times = ledger.fault_times.clone();
+    if has_large_payload || ledger.stream_references.contains(&call.reference) {
+        // A replay through a partition can deliver bytes, or a report that the transfer is queued. It also ends the peer's
+        // suspicion, which then counts as a wait for a transfer that was queued.
+        let crossings =
+            network.block_crossings.iter().filter(|(_, nodes)| nodes.contains(&caller) && nodes.iter().all(is_party));
+        times.extend(crossings.map(|&(time, _)| time));
+    }
+    if has_large_payload {
+        // A payload exceeds the credit of an unconfirmed reference, and can then wait for its receiver's memory.
+        times.extend(ledger.confirmation_times.get(&call.reference));
+        times.extend(ledger.payload_admission_times.iter().filter(|(node, _)| is_party(node)).map(|(_, time)| time));
+    }
+    times
 }

@@ -167,6 +167,9 @@ impl Application {
                         self.endpoint.reference(id).object_id().expect("a confirmed reference has an object ID");
                     bind_uri_reference(world, name, world.ledger.published_objects[&object_id]);
                 }
+                if result.is_ok() {
+                    world.ledger.confirmation_times.insert(name, world.timeline.now);
+                }
                 self.record_outcome(world, Operation::Handoff(name), result);
             }
             (State::Confirmed, State::Broken) => {
