@@ -1,5 +1,7 @@
 //! Two endpoints that exchange datagrams in memory, for the targets that need a session.
 
+mod operation;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -8,6 +10,8 @@ use tercet_proto::{
     Config, Endpoint, Event, IoEvent, NodeId, NodeKey, ReferenceId, RequestError, RequestId, RevokerId, Statistics,
     StreamId, Time,
 };
+
+pub use self::operation::{Operation, run_operations};
 
 const PUBLISHED_NAME: &str = "root";
 const MAX_ROUND_TRIPS: usize = 10_000;
@@ -66,7 +70,14 @@ pub struct Pair {
 impl Pair {
     /// Creates two nodes. The first reference of each names the server's published object.
     pub fn connect() -> Self {
-        let [mut server, mut client] = [1, 2].map(Node::new);
+        Self::connect_after(|_| {})
+    }
+
+    /// Like [`Self::connect`], but `prepare_nodes` runs before the handshake.
+    pub fn connect_after(prepare_nodes: impl FnOnce(&[Node; 2])) -> Self {
+        let nodes = [1, 2].map(Node::new);
+        prepare_nodes(&nodes);
+        let [mut server, mut client] = nodes;
         let (_, reference) = server.endpoint.create_object(Default::default());
         let uri = server.endpoint.publish(PUBLISHED_NAME, reference.into()).expect("the object is local");
         server.references.push(reference);

@@ -1,6 +1,7 @@
-//! Access to internals for the target in `fuzz/`. Each function panics if a check fails.
+//! Access to internals for the targets in `fuzz/`. Each function panics if a check fails.
 
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use parking_lot::Mutex;
@@ -15,12 +16,14 @@ use crate::{Description, Storage};
 const LENGTH: usize = 300_000;
 
 static BYTES: LazyLock<Vec<u8>> = LazyLock::new(|| (0..LENGTH).map(|index| (index % 251) as u8).collect());
+/// Filled by the initialization of `CONTENT`.
+static TREE: LazyLock<Arc<MemoryStorage>> = LazyLock::new(|| {
+    let layout = Layout::new(LENGTH as u64).expect("the length is valid");
+    MemoryStorage::with_length(layout.tree().outboard_size()).expect("the tree fits in memory").into()
+});
 static CONTENT: LazyLock<Content> = LazyLock::new(|| {
     let storage = Arc::new(MemoryStorage::from_bytes(BYTES.clone().into()));
-    let tree =
-        crate::content::create_tree_storage(crate::layout::Layout::new(LENGTH as u64).expect("the length is valid"));
-    Content::from_storage(storage, tree.expect("it is in memory"), LENGTH as u64, &CancellationToken::new())
-        .expect("memory can be read")
+    Content::from_storage(storage, TREE.clone(), LENGTH as u64, &CancellationToken::new()).expect("memory can be read")
 });
 
 /// Whatever decodes as a set of pieces must encode to the same bytes.
@@ -55,6 +58,29 @@ pub fn check_segment(piece_index: usize, length_error: i64, edit: impl FnOnce(&m
     assert!(data.0.lock().iter().all(|(offset, bytes)| BYTES[*offset as usize..].starts_with(bytes)));
     assert!(length_error != 0 || is_accepted == (encoded == original));
     assert!(length_error == 0 || segment.end < length || !is_accepted);
+}
+
+/// Resumes a copy of the fixed blob after `edit_files` has changed its data and its tree. Only intact pieces may be recovered,
+/// and all of them if the tree is intact.
+pub fn check_recovery(edit_files: impl FnOnce(&mut [u8], &mut [u8])) {
+    let (description, mut original_tree) =
+        (CONTENT.description(), vec![0; CONTENT.layout().tree().outboard_size() as usize]);
+    TREE.read_at(0, &mut original_tree).expect("memory can be read");
+    let (mut data, mut tree) = (BYTES.clone(), original_tree.clone());
+    edit_files(&mut data, &mut tree);
+    let create_storage = |bytes: &[u8]| Arc::new(MemoryStorage::from_bytes(bytes.to_vec().into()));
+    let mut copy =
+        Content::new(description, create_storage(&data), create_storage(&tree)).expect("the length is valid");
+    copy.recover_pieces(&CancellationToken::new()).expect("memory can be read");
+    let recovered_indexes = Vec::from_iter(copy.pieces().ones());
+    for index in 0..copy.layout().piece_count() {
+        let Range { start, end } = copy.layout().to_byte_range(index..index + 1);
+        let is_intact = data[start as usize..end as usize] == BYTES[start as usize..end as usize];
+        match recovered_indexes.contains(&index) {
+            true => assert!(is_intact, "the damaged piece {index} was recovered"),
+            false => assert!(!is_intact || tree != original_tree, "the intact piece {index} was not recovered"),
+        }
+    }
 }
 
 #[derive(Default)]

@@ -34,13 +34,27 @@ pub(crate) struct LocalNode {
     filter: Mutex<Option<PeerFilter>>,
     /// By `Side`.
     tickets: [Mutex<TicketStore>; 2],
+    /// The IDs and the encoded values that replace this node's parameters.
+    #[cfg(feature = "fuzzing")]
+    pub parameter_overrides: std::sync::OnceLock<Vec<(u8, Vec<u8>)>>,
 }
 
 impl LocalNode {
     pub fn new(key: NodeKey, addresses: Vec<Address>, config: Arc<Config>, entropy: &mut Entropy) -> Self {
         let (incarnation, reset_key) = (Incarnation(entropy.generate_bytes()), key.derive_secret("reset", &[]));
         let (filter, tickets) = (Mutex::default(), [(); 2].map(|()| Mutex::new(TicketStore::new(config.max_tickets))));
-        Self { key, incarnation, addresses, config, versions: Versions::SUPPORTED, reset_key, filter, tickets }
+        Self {
+            key,
+            incarnation,
+            addresses,
+            config,
+            versions: Versions::SUPPORTED,
+            reset_key,
+            filter,
+            tickets,
+            #[cfg(feature = "fuzzing")]
+            parameter_overrides: Default::default(),
+        }
     }
 
     /// The token is the same in every incarnation, so a restarted node can end its old sessions.
@@ -59,7 +73,7 @@ impl LocalNode {
     }
 
     pub(super) fn create_parameters(&self, now: Time, session: SessionId) -> Parameters {
-        Parameters {
+        let parameters = Parameters {
             versions: self.versions,
             session,
             incarnation: self.incarnation,
@@ -71,7 +85,10 @@ impl LocalNode {
             addresses: AddressList(self.addresses.clone()),
             features: self.config.get_features(),
             release: Release::CURRENT,
-        }
+        };
+        #[cfg(feature = "fuzzing")]
+        let parameters = self.override_parameters(parameters);
+        parameters
     }
 
     /// Moves the tickets to a handover record.

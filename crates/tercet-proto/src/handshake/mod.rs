@@ -11,6 +11,8 @@ mod context;
 mod continuation;
 mod dial_back;
 mod ephemeral;
+#[cfg(feature = "fuzzing")]
+pub(crate) mod fuzzing;
 mod initiator;
 mod job;
 mod noise;

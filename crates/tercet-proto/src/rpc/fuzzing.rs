@@ -11,6 +11,7 @@ use super::message::Descriptor;
 pub use super::persistence::fuzzing::{open_handover, open_state};
 use super::session::imports;
 use crate::handshake::SessionInfo;
+pub use crate::handshake::fuzzing::reencode_answer;
 use crate::io::SessionKey;
 use crate::stream::StreamFrame;
 use crate::wire::Wire;
@@ -28,6 +29,11 @@ pub fn reencode_frames(mut input: &[u8]) -> Vec<u8> {
         }
     }
     output
+}
+
+/// Makes the endpoint's handshakes state these encoded values for the parameters with these IDs.
+pub fn override_parameters(endpoint: &Endpoint, overrides: Vec<(u8, Vec<u8>)>) {
+    _ = endpoint.0.transport.handshakes.node.parameter_overrides.set(overrides);
 }
 
 /// Sends the frame that `input` starts with, if there is one, in each established session.
