@@ -33,7 +33,7 @@ All failures were in the seeds without other faults, where every operation must 
 | 1 of 1,000 | Without a record, the certificates of a holder without UDP waited for its restoration's handshake, which got `Retry` while the host waited for those certificates. | Only lookups get `Retry` then. |
 | 1 of 4,000 | One refused certificate failed all that waited for its handshake and named the same incarnation. That inference was right only before certificates were inherited. | It needs the same issuing session and the right recipient. |
 
-Another of those 4,000 seeds, 11735, still fails calls. At 1% loss, a payload of 100 KiB stalled for 1.4 s from before the restart, and outlasted the suspension. The cause of the stall is unknown.
+Another of those 4,000 seeds, 11735, still fails calls. At 1% loss, a payload of 100 KiB stalled for 1.4 s from before the restart, and outlasted the suspension. The stall is [K370](../../bugs/paths-liveness/discarded-burst.md).
 
 **A wrong guess.** The third looked like a wedged message channel, since the host had confirmed the session and never read a frame of it.
 

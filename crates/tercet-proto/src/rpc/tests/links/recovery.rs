@@ -312,3 +312,28 @@ fn repair_a_loss_promptly_after_reading_the_datagrams_of_a_long_pause() {
     let elapsed_ms = network.run_until(|network| network.nodes[HOST].message_bytes == 8);
     assert!(elapsed_ms < 100, "elapsed_ms={elapsed_ms}");
 }
+
+/// K370. A receiver discards the datagrams of a channel until the frame that opens it has arrived.
+#[test]
+#[should_panic(expected = "round trips to repair")]
+fn repair_a_discarded_burst_faster_than_one_datagram_in_a_round_trip() {
+    const DATAGRAM_COUNT: usize = 75;
+    let mut network = Network::create_pair(0);
+    network.max_datagram_bytes = Some(1232);
+    // These open the congestion window.
+    for length in [10_000, 20_000, 40_000, 60_000, 60_000] {
+        let expected_bytes = network.nodes[HOST].stream_bytes + length;
+        network.start_stream(CLIENT, HOST, length);
+        network.run_until(|network| network.nodes[HOST].stream_bytes == expected_bytes);
+        network.run_for(20);
+    }
+    let expected_bytes = network.nodes[HOST].stream_bytes + 1200 * DATAGRAM_COUNT;
+    network.start_stream(CLIENT, HOST, 1200 * DATAGRAM_COUNT);
+    network.run_node(CLIENT);
+    assert!(std::mem::take(&mut network.nodes[HOST].inbox).len() >= DATAGRAM_COUNT, "the stream was not one burst");
+    let initial_bytes = network.nodes[HOST].stream_bytes;
+    network.run_until(|network| network.nodes[HOST].stream_bytes > initial_bytes);
+    // A round trip takes 1 ms. Slow start would need seven.
+    let round_trip_count = network.run_until(|network| network.nodes[HOST].stream_bytes == expected_bytes);
+    assert!(round_trip_count <= 12, "it took {round_trip_count} round trips to repair {DATAGRAM_COUNT} datagrams");
+}
