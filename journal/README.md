@@ -141,6 +141,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [history-checking](decisions/testing/history-checking.md) | Every call is checked, from summaries of logs that survive a kill. |
 | [independent-check](decisions/testing/independent-check.md) | A second program and checker test the promises without their authors' assumptions. |
 | [kernel-links](decisions/testing/kernel-links.md) | The kernel queues the grid's links, with one `tbf` on an `ifb` device for each direction, and a forwarder only adds delays. `gigabytes` then takes 2.3 cores on plain sockets; with delays, only one of six runs kept up with 2.4 GB/s, on shared cores. |
+| [layers-of-rpc](decisions/testing/layers-of-rpc.md) | `impl Tables` is in one file instead of 12, and the import cycle of 77 files has become four cycles of 2 to 5 files, each a type and its own submodules. That costs 23 files and 2% more lines. Traces and instruction counts are unchanged. |
 | [persistent-workloads](decisions/testing/persistent-workloads.md) | A shard appends execution counts and upload offsets to a mapped log, and a resumable artifact is compared byte for byte with its generated content. `crash.toml` passes at a fifth of its size. Off loopback, the kernel's limit on ICMP errors made six times as many calls end unknown, until holders began to withhold calls from a silent host. |
 | [replicas-in-the-grid](decisions/testing/replicas-in-the-grid.md) | The seed chooses every host, so the grid has no use for a `ReplicaSet`. |
 | [restart-independent-test](decisions/testing/restart-independent-test.md) | No case gave a wrong answer or revived a right. Three failed a gift or delayed a restart, and are fixed. K237 remains, and the two long stops of the full-size run were not reproduced. |
@@ -288,6 +289,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [refused-replay-in-simulator](bugs/checker-and-tests/refused-replay-in-simulator.md) | The simulator took the refusal of a replayed call for its outcome |
 | [slow-fork-test](bugs/checker-and-tests/slow-fork-test.md) | A test of forked Python children timed out on an overloaded machine |
 | [stall-bound-and-memory-waits](bugs/checker-and-tests/stall-bound-and-memory-waits.md) | The simulator's bound on a stalled call ignored waits for memory |
+| [stall-bound-and-queued-streams](bugs/checker-and-tests/stall-bound-and-queued-streams.md) | The simulator's bound on a stalled call missed two restarts of its timeout |
 | [starved-isolation-test](bugs/checker-and-tests/starved-isolation-test.md) | An isolation test timed out on an overloaded machine |
 | [three-tests-that-failed-under-load](bugs/checker-and-tests/three-tests-that-failed-under-load.md) | Three tests that failed under load |
 | [truncated-run-logs](bugs/checker-and-tests/truncated-run-logs.md) | A report passed although logs of its run had lost data |
@@ -416,6 +418,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [deferred-peers-and-loss](bugs/paths-liveness/deferred-peers-and-loss.md) | Deferred peers timed out at an idle host after two lost datagrams |
 | [dial-back-not-executed](bugs/paths-liveness/dial-back-not-executed.md) | A call that had run was `NotExecuted` after its host had dialled back |
 | [dial-back-route](bugs/paths-liveness/dial-back-route.md) | Gifts of a host behind NAT failed after a lost connection or a restart |
+| [discarded-burst](bugs/paths-liveness/discarded-burst.md) | A discarded burst is repaired at one datagram in each round trip |
 | [dropped-segmented-sends](bugs/paths-liveness/dropped-segmented-sends.md) | A path that drops segmented sends counted as working |
 | [endless-acknowledgement-requests](bugs/paths-liveness/endless-acknowledgement-requests.md) | A connection that bulk data avoided got empty records without end |
 | [failure-detection](bugs/paths-liveness/failure-detection.md) | Suspicion came late on a long round trip |
