@@ -85,13 +85,13 @@ async fn fetch_outlives_its_host_while_peers_deliver() -> Result<()> {
 
 #[tokio::test]
 async fn upload_limit_holds_while_sources_are_renewed() -> Result<()> {
-    let host = start_node_with(BlobConfig { source_lifetime: Duration::from_secs(1), ..BlobConfig::default() }).await?;
-    let content = create_content(0, 3 * MIB);
+    let host = start_node_with(BlobConfig { source_lifetime: Duration::from_secs(4), ..BlobConfig::default() }).await?;
+    let content = create_content(0, 12 * MIB);
     let (blob, _gate) = GatedStorage::host(&host, &content, content.len()).await?;
     let config = BlobConfig { max_upload_rate: Some(MIB as u64), ..BlobConfig::default() };
     let (_seeds, start) = (start_seeds(&blob, 1, config).await?, Instant::now());
     assert!(fetch_gift(&blob, &start_node().await?).await? == content);
-    assert!(start.elapsed() > Duration::from_millis(2900), "elapsed={:?}", start.elapsed());
+    assert!(start.elapsed() > Duration::from_millis(11_900), "elapsed={:?}", start.elapsed());
     Ok(())
 }
 
