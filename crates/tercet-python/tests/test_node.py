@@ -72,7 +72,7 @@ class Recipient:
     @tercet.method
     async def use(self, service: tercet.Reference) -> object:
         try:
-            # A call in a refused handshake has an unknown outcome if that was retransmitted.
+            # A call that is made before the refusal arrives has an unknown outcome.
             await service.ready()
         except tercet.BrokenReferenceError as error:
             return str(error)
