@@ -455,28 +455,28 @@ def test_objects_of_a_closed_loop_are_dropped_in_its_thread() -> None:
     assert threads == [threading.current_thread()]
 
 
-@pytest.mark.parametrize(
-    "trigger",
-    [
-        "shutdown",
-        "release_then_shutdown",
-        "release",
-        pytest.param(
-            "shutdown_in_another_thread",
-            marks=[
-                pytest.mark.xfail(strict=True, raises=AssertionError, reason="K196"),
-                pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning"),
-            ],
-        ),
-    ],
-)
+@pytest.mark.parametrize("trigger", ["shutdown", "release_then_shutdown", "release"])
 @pytest.mark.parametrize("is_main_thread", [True, False])
 def test_finalizer_can_commit_to_sqlite_after_its_loop_has_closed(
     tmp_path: Path, trigger: str, is_main_thread: bool
 ) -> None:
+    check_commit_of_finalizer(tmp_path, trigger, is_main_thread)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K196")
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize("is_main_thread", [True, False])
+def test_finalizer_can_commit_to_sqlite_after_a_shutdown_in_another_thread(
+    tmp_path_factory: pytest.TempPathFactory, is_main_thread: bool
+) -> None:
+    for _ in range(100):  # The loop's thread occasionally drops the object first.
+        check_commit_of_finalizer(tmp_path_factory.mktemp("journal"), "shutdown_in_another_thread", is_main_thread)
+
+
+def check_commit_of_finalizer(directory: Path, trigger: str, is_main_thread: bool) -> None:
     class Journal:
         def __init__(self) -> None:
-            self.connection = sqlite3.connect(tmp_path / "journal")
+            self.connection = sqlite3.connect(directory / "journal")
             self.connection.execute("CREATE TABLE entries (value)")
 
         @tercet.method
@@ -492,7 +492,7 @@ def test_finalizer_can_commit_to_sqlite_after_its_loop_has_closed(
         await references[0].append()
 
     def read_entries() -> list[tuple[int]]:
-        with contextlib.closing(sqlite3.connect(tmp_path / "journal")) as connection:
+        with contextlib.closing(sqlite3.connect(directory / "journal")) as connection:
             return connection.execute("SELECT * FROM entries").fetchall()
 
     def run_program() -> None:
