@@ -187,7 +187,6 @@ The third bug in one mechanism needs a decision entry before another fix.
 | Entry | Conclusion |
 |---|---|
 | [baseline](measurements/baseline.md) | Figures of earlier versions on one machine. |
-| [blob-cases](measurements/blob-cases.md) | Late recipients, two blobs at once and killed schedulers cost nothing, and a restart of the host only delays the fetches. `toolchain.toml` meets its limits with up to 96 recipients on 16 cores, and misses them with 192. A worker's CPU time follows its wake-ups, not its bytes, and links of 25 Mbit/s stay a third idle. |
 | [blob-interfaces](measurements/blob-interfaces.md) | A blob costs about what a stream does through each interface, and saves 1 GB in about half the time. The worst gap was the command's 15 ms wait for a delayed acknowledgement at its exit, which is gone; the next is the copy in Python's `read_all`. |
 | [check-of-the-report](measurements/check-of-the-report.md) | The report's counts, latencies and link bytes agree with independent figures. Three attributions were wrong and are fixed: a paused host appeared as `fence`, an upload's wait at the host as `transfer`, and CPU time one second late. |
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | On one machine, release 0.3.0 takes about 7% more CPU time than 0.2.0, within the noise of single runs. |
@@ -285,7 +284,6 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [check-lost-revocation](bugs/checker-and-tests/check-lost-revocation.md) | A lost `revoke` was reported as `DropWhileHeld` |
 | [check-merge-gift-delay](bugs/checker-and-tests/check-merge-gift-delay.md) | `merge` passed bounds that it had not checked |
 | [check-stalled-gift](bugs/checker-and-tests/check-stalled-gift.md) | The checker passed a gift that was stalled for a minute |
-| [flaky-application-tests](bugs/checker-and-tests/flaky-application-tests.md) | Tests of the applications failed at random |
 | [grid-crash-in-drain](bugs/checker-and-tests/grid-crash-in-drain.md) | The grid passed a run in which a shard crashed during its drain |
 | [old-compact-bound](bugs/checker-and-tests/old-compact-bound.md) | `merge` ignored a time bound for compact files of earlier releases |
 | [plain-sockets-lose-jobs](bugs/checker-and-tests/plain-sockets-lose-jobs.md) | Plain sockets lose 4% of jobs on a few shards beside large artifacts |

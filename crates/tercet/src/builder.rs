@@ -243,7 +243,7 @@ impl NodeBuilder {
         let entropy = runtime.platform.create_entropy();
         let mut endpoints =
             Endpoint::new_partitioned(key, addresses.clone(), partition_config, entropy, start_time, partition_count)?;
-        if let Some(filter) = peer_filter {
+        if let Some(filter) = &peer_filter {
             endpoints.iter_mut().for_each(|endpoint| endpoint.set_peer_filter(filter.clone()));
         }
         persistence.iter().for_each(|persistence| endpoints[0].set_stored_state(persistence.state.clone()));
@@ -255,6 +255,7 @@ impl NodeBuilder {
             addresses,
             local_address,
             config,
+            has_peer_filter: peer_filter.is_some(),
             classes: endpoints[0].get_classes().clone(),
             telemetry,
             persistence,

@@ -54,6 +54,7 @@ pub(crate) struct Settings {
     pub addresses: Vec<Address>,
     pub local_address: Option<SocketAddr>,
     pub config: Config,
+    pub has_peer_filter: bool,
     pub classes: tercet_proto::ClassTable,
     pub telemetry: Telemetry,
     pub persistence: Option<Arc<crate::persistence::Persistence>>,

@@ -137,6 +137,23 @@ async fn restoration_keeps_the_giver_on_both_sides() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn blocked_filter_does_not_stop_the_calls_of_other_peers() -> Result<()> {
+    let (resident, stranger) = (Node::builder().start().await?, Node::builder().start().await?);
+    let (entry_sender, mut entry_receiver) = mpsc::unbounded_channel();
+    let (_release_sender, release_receiver) = std::sync::mpsc::channel::<()>();
+    let (resident_id, release_receiver) = (resident.id(), Mutex::new(release_receiver));
+    let shard = create_builder().config(Config { max_partitions: 1, ..Config::default() }).peer_filter(move |peer| {
+        peer == resident_id || (entry_sender.send(()).is_ok() && release_receiver.lock().unwrap().recv().is_ok())
+    });
+    let shard = shard.start().await?;
+    let output = connect_output(&resident, &shard).await?;
+    let _blocked = stranger.redeem::<OutputRef>(output.issue_certificate(stranger.id()).await?).get_size();
+    entry_receiver.recv().await;
+    assert_eq!(output.get_size().await?, 7);
+    Ok(())
+}
+
 /// Each gift opens a new session, in any partition.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn every_kind_of_gift_introduces_its_recipient_and_its_host() -> Result<()> {

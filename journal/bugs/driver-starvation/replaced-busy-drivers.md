@@ -7,9 +7,10 @@
   Tokio polled them late because successors arrive through its global queue. When tasks are slow, a thread takes every second task from there, so its own queue
   advanced by one task for each turn of a driver. That delayed more drivers, and every suspended handler.
 - **Fix:** A driver records its activity. One in the library's code is never replaced. A suspended one is replaced after 100 ms unless a thread is free, and does not count as
-  blocked. Only the successor of a driver in a handler or destructor starts no user code in its first iteration.
+  blocked. Only the successor of a driver in a handler or destructor starts no user code in its first iteration. The first version overlooked that handshake jobs run the peer filter, as a reviewer found.
 - **Wrong guesses:** A convoy on the hot object's lock, and a cost that grows with its references. The handler's p99 of 524 ms on the fleet fits the 2% of calls that sleep.
-- **Test:** `src/driver/watchdog.rs`: `slow_or_queued_driver_does_not_count_as_blocked`, `replace_only_a_driver_that_user_code_can_have_blocked`.
+- **Test:** `src/driver/watchdog.rs`: `slow_or_queued_driver_does_not_count_as_blocked`, `replace_only_a_driver_that_user_code_can_have_blocked`;
+  `tests/introductions.rs`: `blocked_filter_does_not_stop_the_calls_of_other_peers`.
 
 The load has 30 givers that each make a call before each gift. Its handler holds a shared lock for 8 µs, and sleeps in 2% of the calls. On one core, in single runs:
 

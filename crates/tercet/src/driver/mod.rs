@@ -79,7 +79,7 @@ pub(crate) use self::supervisor::Supervisor;
 pub(crate) use self::throttled::reserve_result;
 use self::timer::Timer;
 use self::turn::Turn;
-use self::watchdog::Heartbeat;
+use self::watchdog::{Activity, Heartbeat};
 use crate::node::WeakNode;
 use crate::shared::{Shared, State, StateGuard};
 
@@ -179,7 +179,11 @@ impl Driver {
             self.is_due = self.serve_endpoint(&shared, true).await?;
             if self.has_jobs {
                 let start = shared.runtime.now();
+                if shared.settings.has_peer_filter {
+                    self.heartbeat.record_activity(Activity::Notifying);
+                }
                 self.shares_datagrams |= self.offload.run_share();
+                self.heartbeat.record_activity(Activity::Serving);
                 self.dispatcher.input_duration = self.dispatcher.input_duration.min(MAX_READ_AFTER_STALL)
                     + (shared.runtime.now() - start).min(STALL_THRESHOLD);
                 // The results leave before other tasks run.

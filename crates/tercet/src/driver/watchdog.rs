@@ -38,7 +38,7 @@ pub(super) enum Activity {
     Waiting,
     /// It runs the library's code, in which a successor would only wait for its lock.
     Serving,
-    /// It calls the application's wakers or telemetry.
+    /// It calls the application's wakers, telemetry or peer filter.
     Notifying,
     /// It runs a handler or a destructor.
     Handling,
