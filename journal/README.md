@@ -205,7 +205,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [outages-with-persistence](measurements/outages-with-persistence.md) | On 500 machines, with persistent objects and a blob, no guarantee was violated in 62 million calls and 267,000 gifts. Three limits were missed, because each fault came 1.8 s before its declared time. |
 | [pools-groups-and-connections](measurements/pools-groups-and-connections.md) | Four streams of one session reach 89% of AES-GCM on TCP, from 23%. A giver with 32 gifts a job doubles its rate on four cores, and a job with 4,000 references takes a quarter less. A stampede of downloads, a paced link, one stream and short downloads are unchanged. |
 | [quic-peers](measurements/quic-peers.md) | quinn 0.11 and s2n-quic-dc 0.91 run all six call and transfer scenarios of `tercet-bench`. In first runs on a shared machine, Tercet was cheaper than both in `fan_in`, level with s2n-quic-dc in `bulk`, and behind it in polling latency and behind both in `pipelined`, where they do no dispatch. |
-| [regression-cases](measurements/regression-cases.md) | No case shows a regression. One case of the build cluster had to be adapted to its two copies, and `known/stalled-gifts` fails in some runs of both 0.3.0 and 0.4.0. |
+| [regression-cases](measurements/regression-cases.md) | No case shows a clear regression. One case of the build cluster had to be adapted to its two copies, and `known/stalled-gifts` failed in four of six runs of 0.4.0 on reserved cores, and in one of two of 0.3.0. |
 | [shared-cores](measurements/shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
 | [tenfold](measurements/tenfold.md) | All 64,301 processes start, and no base job fails at 500,000 calls/s, a fifth of the workload's rate. The stampede of 50,000 fails: 26% succeeded on 1.15 cores, and 46% on 2.6, where calls stalled in the host's queue. |
 | [time-of-a-wide-job](measurements/time-of-a-wide-job.md) | With open sessions, the giver and then the recipient's one thread work in series, and the recipient has four fifths of the time. It almost never waits for a host. Without sessions, X25519 has 56% of the recipient's time. |
