@@ -31,6 +31,9 @@ const MIN_FLOW_LIMIT_BYTES: usize = 8 << 10;
 /// On a long round trip, a flow with a known remainder keeps its priority until it has this share of the rate. Within the
 /// limit of a short one, all flows would take turns.
 const DISTANT_FLOW_SHARE: f64 = 0.15;
+/// The rank of a flow that holds a chunk is halved for every this many queued ones. New sources would otherwise pass them all if
+/// recent transfers were shorter than a chunk (`journal/bugs/transfer-scheduler/held-chunks.md`).
+const HOLDERS_PER_HALVING: u32 = 4;
 /// The oldest flow needs several times the limit on bytes in flight to use its share of the link.
 pub(super) const MAX_SATURATION: u8 = 4;
 
@@ -108,6 +111,7 @@ pub(super) struct Priority {
     pub remaining_bytes: u64,
     started_at: Time,
     pub class: ClassId,
+    pub holds_chunk: bool,
 }
 
 impl Flow {
@@ -140,6 +144,8 @@ impl Flow {
     pub fn consume_allowance(&mut self, byte_count: usize) {
         if let Some(exemption) = &mut self.exemption {
             exemption.allowance = exemption.allowance.saturating_sub(byte_count.saturating_sub(self.allowance));
+            // These bytes can begin another chunk.
+            self.last_grant.is_for_held_bytes = false;
         }
         self.allowance = self.allowance.saturating_sub(byte_count);
         self.prepaid_bytes += byte_count;
@@ -245,8 +251,8 @@ impl Flow {
         self.request.is_some() && self.in_flight_bytes == 0
     }
 
-    /// In the fallback a backlog is expected, unless it lasts.
-    pub fn compute_priority(&self, request: Request, status: &PacerStatus) -> Priority {
+    /// In the fallback a backlog is expected, unless it lasts. `holder_count` is the number of other queued flows that hold a chunk.
+    pub fn compute_priority(&self, request: Request, status: &PacerStatus, holder_count: u32) -> Priority {
         let Request { remaining_bytes, is_predicted, class } = request;
         let mut max_charged_bytes = status.max_flow_bytes.max(MIN_FLOW_LIMIT_BYTES);
         if let Some(PacedGrant { byte_count, .. }) = self.last_grant.paced.filter(|_| !status.is_fallback) {
@@ -263,7 +269,10 @@ impl Flow {
         };
         let saturation = multiple.min(MAX_SATURATION.into()) as u8;
         let remaining_bytes = if self.is_finishing_chunk(request) { self.held_bytes as u64 } else { remaining_bytes };
-        Priority { saturation, remaining_bytes, started_at: self.started_at, class }
+        let holds_chunk = class == self.last_grant.class && self.held_bytes > 0;
+        let remaining_bytes =
+            remaining_bytes.unbounded_shr(if holds_chunk { holder_count / HOLDERS_PER_HALVING } else { 0 });
+        Priority { saturation, remaining_bytes, started_at: self.started_at, class, holds_chunk }
     }
 
     /// Whether it ranks by the rest of its chunk, so that it holds no memory during a longer wait.

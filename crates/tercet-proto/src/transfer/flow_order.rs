@@ -22,6 +22,8 @@ pub(super) struct FlowOrder {
     /// The classes with queued flows.
     classes: ClassSet,
     length: usize,
+    /// The queued flows whose sources hold a chunk.
+    holder_count: u32,
     /// Present if the node has traffic classes.
     pub class_share: Option<Box<ClassShare>>,
 }
@@ -110,7 +112,9 @@ impl FlowOrder {
 
     /// Moves the entries of a flow that has changed. `previous_age` is its earlier `passed_over_at`.
     pub fn update_entries(&mut self, key: SessionKey, flow: &mut Flow, previous_age: Time, status: &PacerStatus) {
-        let priority = flow.request.map(|request| flow.compute_priority(request, status));
+        let was_holder = flow.priority.iter().chain(&flow.other_priorities).any(|previous| previous.holds_chunk);
+        let holder_count = self.holder_count - u32::from(was_holder);
+        let priority = flow.request.map(|request| flow.compute_priority(request, status, holder_count));
         if priority == flow.priority && flow.other_requests.is_empty() && flow.other_priorities.is_empty() {
             return;
         }
@@ -121,9 +125,11 @@ impl FlowOrder {
             self.classes =
                 if queue.by_priority.is_empty() { self.classes.exclude(previous.class) } else { self.classes };
             self.length -= 1;
+            self.holder_count -= u32::from(previous.holds_chunk);
         }
         flow.other_requests.retain(|_| priority.is_some());
-        flow.other_priorities = flow.other_requests.iter().map(|&other| flow.compute_priority(other, status)).collect();
+        flow.other_priorities =
+            flow.other_requests.iter().map(|&other| flow.compute_priority(other, status, holder_count)).collect();
         flow.priority = priority;
         for &new in flow.priority.iter().chain(&flow.other_priorities) {
             self.queues.resize_with(self.queues.len().max(new.class.get_index() + 1), ClassQueue::default);
@@ -132,6 +138,7 @@ impl FlowOrder {
             queue.age_share.queue.extend((new.saturation < MAX_SATURATION).then_some((flow.passed_over_at, key)));
             self.classes.insert(new.class);
             self.length += 1;
+            self.holder_count += u32::from(new.holds_chunk);
         }
     }
 

@@ -533,23 +533,61 @@ fn queue_sessions(count: usize, remainder: Option<u64>) -> (Transfers, Vec<Sessi
     (transfers, keys[3..].to_vec())
 }
 
-#[test]
-fn finish_a_chunk_before_other_sources_produce_one() {
-    const CHUNK_BYTES: usize = 128 * KIB;
-    let ((mut transfers, keys), mut now) = (queue_sessions(200, None), Time::ZERO);
-    let mut held_bytes = vec![0; keys.len()];
+/// Returns the highest number of 200 long streams that hold a part of a chunk, after one transfer of `earlier_length` has ended.
+fn count_chunk_holders(chunk_bytes: usize, earlier_length: usize) -> usize {
+    let ((mut transfers, mut keys), mut now) = (queue_sessions(200, None), Time::ZERO);
+    let earlier_key = keys.pop().unwrap();
+    transfers[Outgoing].record_transfer(now, earlier_key, earlier_length);
+    transfers.remove_session(now, earlier_key);
+    keys.iter().for_each(|&key| _ = transfers[Outgoing].poll_allowance(now, key, None));
+    let (mut held_bytes, mut max_holder_count) = (vec![0; keys.len()], 0);
     for _ in 0..5000 {
         let key = wait_for_grant(&mut transfers, &mut now);
         let (scheduler, held) = (&mut transfers[Outgoing], &mut held_bytes[keys.binary_search(&key).unwrap()]);
         while let allowance @ 1.. = scheduler.poll_allowance(now, key, None) {
             scheduler.consume_allowance(now, key, allowance);
             scheduler.record_transfer(now, key, allowance);
-            *held = (*held + CHUNK_BYTES - allowance) % CHUNK_BYTES;
+            *held = (*held + chunk_bytes - allowance) % chunk_bytes;
         }
         scheduler.report_usage(now, key, Usage { held_bytes: *held, ..Usage::default() });
-        let holder_count = held_bytes.iter().filter(|&&byte_count| byte_count > 0).count();
-        assert!(holder_count <= 4, "holder_count={holder_count} now={now:?}");
+        max_holder_count = max_holder_count.max(held_bytes.iter().filter(|&&byte_count| byte_count > 0).count());
     }
+    max_holder_count
+}
+
+#[test]
+fn finish_a_chunk_before_other_sources_produce_one() {
+    let holder_count = count_chunk_holders(128 * KIB, 0);
+    assert!(holder_count <= 4, "holder_count={holder_count}");
+}
+
+/// The short transfer predicts that each new stream ends before the rest of a chunk would.
+#[test]
+fn limit_the_held_chunks_after_a_short_transfer() {
+    for (chunk_bytes, earlier_length, max_holder_count) in
+        [(128 * KIB, 10_000, 16), (128 * KIB, 30_000, 16), (128 * KIB, 60_000, 16), (4 * MIB, 10_000, 40)]
+    {
+        let holder_count = count_chunk_holders(chunk_bytes, earlier_length);
+        assert!(
+            holder_count <= max_holder_count,
+            "chunk_bytes={chunk_bytes} earlier_length={earlier_length} holder_count={holder_count}"
+        );
+    }
+}
+
+#[test]
+fn rank_a_chunk_that_an_exemption_has_begun() {
+    let mut flow = flow::Flow::new(Time::ZERO);
+    let (lengths, status) = (lengths::RecentLengths::default(), pacer::PacerStatus::default());
+    flow.set_held_bytes(KIB);
+    flow.request_grant(crate::ClassId::DEFAULT, Some(1 << 30), &lengths);
+    flow.receive_grant(Time::ZERO, (KIB, None), false, MILLISECOND);
+    flow.exemption = Some(Box::new(exemption::Exemption::new(Time::ZERO)));
+    flow.consume_allowance(2 * KIB);
+    flow.record_transfer(2 * KIB);
+    flow.set_held_bytes(127 * KIB);
+    flow.request_grant(crate::ClassId::DEFAULT, Some(1 << 30), &lengths);
+    assert_eq!(flow.compute_priority(flow.request.unwrap(), &status, 0).remaining_bytes, 127 << 10);
 }
 
 #[test]
