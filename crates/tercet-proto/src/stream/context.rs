@@ -167,10 +167,6 @@ impl StreamContext<'_, '_> {
             link.pace_write(transport.now, bytes.len(), rate);
         }
         self.link.write_channel(channel, bytes);
-    }
-
-    /// Asks for a prompt acknowledgement of the written bytes, if other transfers wait for it.
-    pub(super) fn request_ack(&mut self) {
         if self.is_contended(Direction::Outgoing) {
             _ = self.link.schedule().map(|(link, _)| link.request_ack());
         }

@@ -30,8 +30,6 @@ const MAX_RESERVED_SILENCE: Duration = Duration::from_millis(3750);
 const READ_AHEAD_BYTES: usize = 512 * KIB;
 /// A payload keeps its priority with this many unsent bytes, so that a lossy path has enough of them to repair its gaps.
 const PAYLOAD_BACKLOG_BYTES: usize = 64 * KIB;
-/// While the CPU is the bottleneck, a write may exceed its grant by less than this.
-const MAX_UNGRANTED_BYTES: usize = 128 * KIB;
 /// A source may read this much, however many buffers the session's pending reads hold.
 const MIN_READ_BYTES: usize = 4 * KIB;
 
@@ -197,8 +195,7 @@ impl Senders {
     }
 
     /// Lets other streams write while this one's source is pending, and charges the source's buffer of `byte_count`.
-    pub fn reserve(&mut self, context: &mut StreamContext, channel: ChannelId, byte_count: usize) {
-        context.request_ack();
+    pub fn reserve(&mut self, channel: ChannelId, byte_count: usize) {
         self.channels.update(channel, |stream, _| {
             if let Source::Claimed(capacity) = stream.source {
                 stream.source = Source::Reading(byte_count.min(capacity));
@@ -213,29 +210,16 @@ impl Senders {
             self.channels.update(channel, |stream, _| stream.held_bytes = chunk.len());
             return Poll::Pending;
         };
-        let is_batching = context.is_cpu_bound() && context.link.has_bulk_connection();
-        let record_length = chunk.len().min(MAX_RECORD_DATA_BYTES);
-        // The rest of a chunk would cost another grant and system call, so the scheduler charges it afterwards.
-        let completes_chunk = is_batching
-            && (capacity..capacity + MAX_UNGRANTED_BYTES).contains(&record_length)
-            && record_length <= self.count_unscheduled_room(context, channel);
-        let length = if completes_chunk { record_length } else { record_length.min(capacity) };
+        let length = chunk.len().min(capacity).min(MAX_RECORD_DATA_BYTES);
         // Thousands of other streams may check the node's free memory before the next batch.
         context.account.add(Category::SendStreams, length);
         self.channels.update(channel, |stream, _| {
             // A source of small chunks would otherwise wait for a grant before each one.
-            stream.source = if context.is_contended(Outgoing) {
-                Source::Claimed(capacity.saturating_sub(length))
-            } else {
-                Source::Idle
-            };
+            stream.source =
+                if context.is_contended(Outgoing) { Source::Claimed(capacity - length) } else { Source::Idle };
             stream.write(context, channel, chunk.split_to(length));
             stream.held_bytes = chunk.len();
         });
-        // A busy node needs only one acknowledgement for each grant.
-        if length >= capacity || !is_batching {
-            context.request_ack();
-        }
         Poll::Ready(())
     }
 
@@ -392,7 +376,6 @@ impl Senders {
             let bytes = bytes.slice(start..start + length);
             let link_channel = self.find_link_channel(channel);
             self.channels.update(channel, |payload, _| payload.write(context, link_channel, bytes));
-            context.request_ack();
             if !self.waiters.is_empty() {
                 self.deficit.record_overtaking(length);
             }
@@ -424,12 +407,6 @@ impl Senders {
         // The room is not reduced by the unsent bytes, which keeps chunks and packets large.
         let max_read_bytes = compute_free_share(context, 2 * buffered).max(MIN_READ_BYTES);
         compute_free_share(context, held.unacknowledged + claimed).min(max_read_bytes)
-    }
-
-    /// Returns how many bytes the credit of `channel` and the session's memory allow.
-    fn count_unscheduled_room(&self, context: &mut StreamContext, channel: ChannelId) -> usize {
-        let credit = self.channels.get(channel).map_or(0, |stream| self.count_credit(context, stream));
-        credit.min(compute_free_share(context, self.compute_stream_backlog(context).unacknowledged))
     }
 
     /// Returns the initial credit that the channels of `others` leave.

@@ -145,7 +145,7 @@ impl<T: 'static> Streams<T> {
     pub fn reserve(&mut self, context: &mut StreamContext, id: StreamId, byte_count: usize) {
         if let Some((channels, Send(channel))) = self.find(context, id) {
             channels.clocks.record_wait(Send(channel), false, context.link.now());
-            channels.send.reserve(context, channel, byte_count);
+            channels.send.reserve(channel, byte_count);
         }
     }
 

@@ -10,8 +10,6 @@ use std::time::Duration;
 const MIN_LIMIT: usize = 8;
 /// If transfers move fewer bytes in a period, other work has saturated the threads, and fewer transfers would not relieve them.
 const MIN_PERIOD_BYTES: usize = 512 << 10;
-/// At this rate sources do not wait, so fewer transfers suffice. Their unacknowledged chunks then fit the core's cache.
-const FAST_PERIOD_BYTES: usize = 4 << 20;
 /// The CPU still counts as the bottleneck for this many periods after a saturated one, since the limit oscillates around it.
 const CPU_BOUND_PERIODS: u8 = 5;
 
@@ -36,15 +34,13 @@ impl ConcurrencyLimit {
 
     /// Takes the result of one period of about 10 ms.
     pub fn record_cpu_usage(&mut self, is_saturated: bool, base_round_trip: Duration) {
-        let period_bytes = std::mem::take(&mut self.period_bytes);
-        let is_cpu_bound = period_bytes >= MIN_PERIOD_BYTES && is_saturated;
+        let is_cpu_bound = std::mem::take(&mut self.period_bytes) >= MIN_PERIOD_BYTES && is_saturated;
         self.cpu_bound_periods =
             if is_cpu_bound { CPU_BOUND_PERIODS } else { self.cpu_bound_periods.saturating_sub(1) };
         let limit = match is_cpu_bound {
             true => self.limit.min(self.running_count) * 3 / 4,
             false => self.limit.saturating_add(self.limit / 4 + 1),
         };
-        let min_limit = if period_bytes >= FAST_PERIOD_BYTES { MIN_LIMIT / 2 } else { MIN_LIMIT };
-        self.limit = limit.max(min_limit + MIN_LIMIT * base_round_trip.as_millis() as usize);
+        self.limit = limit.max(MIN_LIMIT * (1 + base_round_trip.as_millis() as usize));
     }
 }

@@ -689,15 +689,6 @@ fn follow_a_link_that_is_slower_than_its_configured_rate() {
 }
 
 #[test]
-fn run_fewer_transfers_while_they_are_fast() {
-    let ((mut transfers, _), mut now) = (queue_sessions(1000, Some(4_000_000)), Time::ZERO);
-    transfers[Outgoing].concurrency.period_bytes = 10 * MIB;
-    transfers.record_cpu_usage(true);
-    now = now + 100 * MILLISECOND;
-    assert_eq!(count_pending_sources(&mut transfers, &mut now), 4);
-}
-
-#[test]
 fn run_all_transfers_while_other_work_saturates_the_cpu() {
     let ((mut transfers, _), mut now) = (queue_sessions(1000, Some(4_000_000)), Time::ZERO);
     transfers[Outgoing].record_transfer(now, SessionKey::default(), 20 * KIB);

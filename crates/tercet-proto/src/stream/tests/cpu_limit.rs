@@ -1,7 +1,5 @@
 //! Streams of a node whose CPU is the bottleneck.
 
-use std::time::Duration;
-
 use super::support::{Pair, TIMEOUT};
 use crate::config::{KIB, MIB};
 use crate::io::SessionKey;
@@ -53,22 +51,6 @@ fn send_a_short_stream_without_credit_on_a_connection() {
         report_period(&mut pair.sender.link.transfers, Outgoing, is_saturated);
         let (writer, _) = pair.open_sized_stream(TIMEOUT, Some(length as u64));
         assert_eq!(pair.sender.write(writer, length), expected);
-    }
-}
-
-#[test]
-fn complete_a_chunk_beyond_its_grant_but_not_beyond_its_credit() {
-    for (is_saturated, length, is_complete) in [(true, 100_000, true), (false, 100_000, false), (true, 135_000, false)]
-    {
-        let mut pair = Pair::new(&Config::default());
-        pair.sender.link.open_connection();
-        report_period(&mut pair.sender.link.transfers, Outgoing, is_saturated);
-        congest_link(&mut pair.sender.link.transfers, pair.sender.link.now);
-        pair.sender.link.now = pair.sender.link.now + Duration::from_millis(30);
-        let (writer, _) = pair.open_stream(TIMEOUT);
-        let written_bytes = pair.sender.write(writer, length);
-        assert!(written_bytes > 0, "is_saturated={is_saturated} length={length}");
-        assert_eq!(written_bytes == length, is_complete, "length={length} written_bytes={written_bytes}");
     }
 }
 
