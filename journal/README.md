@@ -189,6 +189,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [baseline](measurements/baseline.md) | Figures of earlier versions on one machine. |
 | [blob-interfaces](measurements/blob-interfaces.md) | A blob costs about what a stream does through each interface, and saves 1 GB in about half the time. The worst gap was the command's 15 ms wait for a delayed acknowledgement at its exit, which is gone; the next is the copy in Python's `read_all`. |
 | [check-of-the-report](measurements/check-of-the-report.md) | The report's counts, latencies and link bytes agree with independent figures. Three attributions were wrong and are fixed: a paused host appeared as `fence`, an upload's wait at the host as `transfer`, and CPU time one second late. |
+| [cost-of-a-stampede](measurements/cost-of-a-stampede.md) | A stampede of 4 MB downloads takes 1.7 times the CPU time of plain TCP, and 1.2 times is the floor with the cipher and the handshakes. Whole chunks on a busy node gained nothing, and four transfers at once instead of eight cost 100 KB downloads a tenth, so both are removed. Downloads of 16 KB stay at 2.0 to 2.1 times their control, because four in ten need a second send. |
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | On one machine, release 0.3.0 takes about 7% more CPU time than 0.2.0, within the noise of single runs. |
 | [cost-of-the-new-core](measurements/cost-of-the-new-core.md) | Figures of earlier versions on one machine. |
 | [cost-of-version-4](measurements/cost-of-version-4.md) | On one machine, the job p99 fell by 17% at peak and 43% for wide jobs. |
@@ -704,6 +705,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [class-backlog](bugs/transfer-scheduler/class-backlog.md) | An interactive upload lost its share while it had credit |
 | [foreign-loss](bugs/transfer-scheduler/foreign-loss.md) | Transfers got a few percent of a link that other flows overflowed |
+| [held-chunks](bugs/transfer-scheduler/held-chunks.md) | After one short transfer, every waiting download held a chunk |
 | [light-class-grant](bugs/transfer-scheduler/light-class-grant.md) | A paced grant of a light class lasted minutes |
 | [near-peer](bugs/transfer-scheduler/near-peer.md) | One nearby peer failed 84% of the handoffs of distant peers |
 | [new-node](bugs/transfer-scheduler/new-node.md) | A new node served the sessions with the lowest keys |
