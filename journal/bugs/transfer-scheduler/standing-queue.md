@@ -19,5 +19,52 @@ A smaller limit on bytes in flight and a higher penalty for loss did not help. A
 
 **Tests.** Seed 14 is in `stampede_fills_the_link_without_a_collapse`, and CI runs `tercet-sim run 60 --first-seed 100 --cluster stampede`.
 
-**Open in 0.4.0.** On real processes (16 threads, 200 workers, 100 Mbit/s, a queue of 100 ms), the light client's p99 exceeds its limit of 50 ms again. Release 0.3 had 37, 48 and 51 ms. With paced
-grants it was 52 and 105, and since those need a queue of 64 KiB, 63, 102, 104 and 106. The machine was shared. The cause was not found, and no commit between the releases was measured.
+## Many partitions made the rate oscillate (K296, fixed)
+
+**Symptom.** On real processes (16 threads, 200 workers, 100 Mbit/s, a queue of 100 ms), the light client's p99 was 52 to 106 ms against a limit of 50. Release 0.3 had 37, 48 and 51 ms.
+With one thread or four it was 17.
+
+**Cause,** from a trace of each update of the rate. No commit between the releases was measured.
+
+1. Each partition reserves its next grant in advance. Sixteen grants of 9 KB take 12 to 18 ms, so a new rate applied three to four rounds late. The queue swung between 0 and 30 ms
+   about four times a second, and the estimate between 11 and 17 MB/s. Release 0.3 has the same reservations.
+2. New in 0.4: a swing above 16.4 MB/s made the queue count as deep enough for paced grants. Sixteen of 32 KiB raised the lag to 28 to 145 ms, the queue overflowed, and the
+   node stayed in the fallback.
+
+**Fix.** The node counts the partitions with queued flows. A grant has three datagrams instead of eight if the others' reservations would outlast 4 ms, and paced grants need 5 MB/s
+for each partition. Nothing changes for one partition.
+
+| Real processes, 3 to 5 rounds each, two runs at a time on eight cores | p50, ms | p99, ms |
+|---|---|---|
+| Before | 14, 19 | 78, 105 |
+| No correction of guessed base delays (a wrong guess) | 10 | 105 |
+| No false pauses (below) | 14 | 89 |
+| 5 MB/s for each partition | 14 | 84 |
+| The same without false pauses | 18, 15 | 48, 49 |
+| 5 MB/s for each partition, and short grants (chosen) | 8, 7 | 15, 11 |
+| The same without false pauses | 7 | 10 |
+
+Those runs chose short grants by the wait for a reservation, which would also have changed nodes with one partition. With five runs at a time on cores that compilers shared,
+every variant had a p99 of 73 to 112 ms, the chosen one 80.
+
+**Cost.** Short grants take more CPU time, and so do small ones where paced ones were used: below 160 Mbit/s with four busy partitions, and 640 with 16.
+
+**Tests.** `uploads_to_many_partitions_keep_the_queue_short` (a median call of 94 ms before, and 6 now) and `allow_paced_grants_only_if_each_partition_has_the_minimum_rate`.
+
+## Open: slower links (K350)
+
+The same simulation with 40, 50, 72 and 90 peers, for 4 s. The table has the runs, of four, whose p99 exceeded 50 ms: before, and with the fix and without false pauses.
+
+| Mbit/s | 4 partitions | 8 | 16 |
+|---|---|---|---|
+| 20 | 4, 4 | 4, 4 | 4, 4 |
+| 40 | 1, 0 | 2, 2 | 4, 2 |
+| 60 | 0, 0 | 1, 0 | 1, 1 |
+
+The first estimate is 100 Mbit/s, so these start with a full queue. The cause was not traced.
+
+## Open: false pauses (K351)
+
+A partition at the node's limit on bytes in flight has no deadline. Once other partitions' bytes have arrived, its next grant is due since time zero, which `detect_pause` takes for a
+missed timer: 1,125 times in three rounds. Ignoring deadlines before the partition's previous run left 4. But `varying_delay_fails_no_gift_on_a_full_link` then got 7.3 Mbit/s
+instead of at least 8, and its mean over many seeds was not measured, so the change stayed out.

@@ -59,7 +59,7 @@ pub(crate) struct TransferScheduler {
     granted_at: Time,
     /// When the partition was last seen to run, and when its latest pause ended.
     running_at: Time,
-    resumed_at: Option<Time>,
+    pub(super) resumed_at: Option<Time>,
     pub(super) is_cpu_busy: bool,
     pub(super) concurrency: ConcurrencyLimit,
     pub(super) probe: Probe,
@@ -605,6 +605,9 @@ impl TransferScheduler {
         self.detect_pause(now);
         let mut pacer = self.node.pacer.lock().unwrap_or_else(PoisonError::into_inner);
         pacer.add_observations(now, std::mem::take(&mut self.observations));
+        if !self.queue.is_empty() {
+            pacer.active_partitions.record_queued_flow(now, self.partition_index.into());
+        }
         if self.queue.len() > MAX_SHORT_QUEUE_LENGTH {
             pacer.record_backlog(now);
         }

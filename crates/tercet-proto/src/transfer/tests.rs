@@ -747,18 +747,47 @@ fn allow_paced_grants_only_behind_a_deep_queue_and_without_stalls() {
             link.now = link.now + MILLISECOND;
             link.controller.observations.merge(create_observations(delay, 100e3, 66e3));
             link.controller.update_rate(link.now);
-            gate.update(link.now, &link.controller);
+            gate.update(link.now, &link.controller, 1);
         }
         link.run_second(Duration::ZERO);
         for now in [link.now, link.now + 200 * MILLISECOND] {
-            gate.update(now, &link.controller);
+            gate.update(now, &link.controller, 1);
         }
         gate.record_stall(link.now);
         assert_eq!(gate.is_open, expected, "depth_ms={depth_ms}");
         gate.record_stall(link.now + MILLISECOND);
-        gate.update(link.now + 20_000 * MILLISECOND, &link.controller);
+        gate.update(link.now + 20_000 * MILLISECOND, &link.controller, 1);
         assert!(!gate.is_open, "depth_ms={depth_ms}");
     }
+}
+
+#[test]
+fn allow_paced_grants_only_if_each_partition_has_the_minimum_rate() {
+    let (controller, mut gate) = (RateController::new(200), PacingGate::default());
+    gate.is_queue_deep = true;
+    gate.update(Time::ZERO, &controller, 1);
+    for (partition_count, expected) in [(1, true), (4, true), (5, false), (16, false)] {
+        gate.update(Time::ZERO + 200 * MILLISECOND, &controller, partition_count);
+        assert_eq!(gate.is_open, expected, "partition_count={partition_count}");
+    }
+}
+
+/// K351.
+#[test]
+#[should_panic(expected = "the wait counted as a pause")]
+fn detect_no_pause_in_a_partition_that_has_waited_for_the_bytes_of_another() {
+    let (mut first, keys) = (Transfers::default(), create_keys(3));
+    let mut second = first.create_partition(1);
+    fill_link(&mut first, Outgoing);
+    let start = Time::ZERO + MILLISECOND;
+    second[Outgoing].consume_allowance(start, keys[0], 16 * KIB);
+    second[Outgoing].report_usage(start, keys[0], Usage { unacknowledged_bytes: 16 * KIB, ..Usage::default() });
+    assert_eq!(second[Outgoing].poll_allowance(start, keys[0], Some(1 << 30)), 0);
+    assert_eq!(second[Outgoing].find_grant_time(), None);
+    keys.iter().for_each(|&key| first.remove_session(start, key));
+
+    second.handle_timeout(start + 9 * MILLISECOND);
+    assert_eq!(second[Outgoing].resumed_at, None, "the wait counted as a pause");
 }
 
 #[test]

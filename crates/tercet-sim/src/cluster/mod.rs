@@ -20,6 +20,8 @@ mod queue;
 mod shutdown;
 #[cfg(test)]
 mod silent_peers;
+#[cfg(test)]
+mod standing_queue;
 mod tcp;
 mod testbed;
 #[cfg(test)]
