@@ -15,16 +15,17 @@ const MAX_UNSCHEDULED_NEW_SESSIONS: usize = 2;
 pub(super) const MESSAGE_PERIOD: Duration = Duration::from_millis(20);
 /// An open transfer counts for this long after its latest bytes.
 pub(super) const TRANSFER_PERIOD: Duration = Duration::from_millis(500);
+/// All transfers need grants for this long after unscheduled ones have delayed calls.
+const DELAYED_CALLS_PERIOD: Duration = Duration::from_secs(60);
 
 /// A partition's index, and its key for a session.
 pub(super) type SessionName = (u8, SessionKey);
 
 #[derive(Default)]
 pub(super) struct Contention {
-    /// Even one transfer needs grants, so that TCP does not fill the link's queue in front of calls. That shortens the tail of calls on
-    /// busy links, but costs up to 90% more CPU time, and needs a rate to start from. So only `link_mbit_per_s` turns it on
-    /// (`journal/measurements/gigabytes-tail.md`).
-    pub schedules_all: bool,
+    /// Until then even one transfer needs grants, so that TCP does not fill the link's queue in front of calls. That costs CPU time and
+    /// needs a rate to start from, so it takes `link_mbit_per_s` or delayed calls (`journal/decisions/streams/few-transfers.md`).
+    pub schedules_all_until: Time,
     /// The sessions that count longest, in ascending order of the time until which they do.
     sessions: [(Time, SessionName); MAX_UNSCHEDULED_SESSIONS + 1],
     /// When the latest sessions that peers have opened stop being new, in ascending order.
@@ -53,10 +54,14 @@ impl Contention {
         self.classes.sort();
     }
 
+    pub fn record_delayed_calls(&mut self, now: Time) {
+        self.schedules_all_until = self.schedules_all_until.max(now + DELAYED_CALLS_PERIOD);
+    }
+
     /// Returns until when transfers need grants.
     pub fn find_end(&self) -> Time {
-        let unscheduled_count = if self.schedules_all { 0 } else { MAX_UNSCHEDULED_TRANSFERS };
-        let transfer_expiry = self.sessions[MAX_UNSCHEDULED_SESSIONS - unscheduled_count].0;
+        let single_expiry = self.sessions[MAX_UNSCHEDULED_SESSIONS].0.min(self.schedules_all_until);
+        let transfer_expiry = self.sessions[MAX_UNSCHEDULED_SESSIONS - MAX_UNSCHEDULED_TRANSFERS].0.max(single_expiry);
         let end = self.sessions[0].0.max(self.new_sessions[0]).max(transfer_expiry.saturating_sub(MESSAGE_PERIOD));
         end.max(self.classes[0].0)
     }

@@ -7,6 +7,7 @@
 mod active_partitions;
 mod age_share;
 mod base_delay;
+mod call_delay;
 mod capacity;
 mod class_share;
 mod concurrency;
@@ -123,7 +124,7 @@ impl Transfers {
         Self { schedulers, own_addresses: self.own_addresses.clone(), ..Self::default() }
     }
 
-    /// Only sessions with transfers count, since others may use another interface.
+    /// Only sessions with transfers steer the rate, since others may use another interface.
     #[inline]
     pub fn add_round_trip(
         &mut self,
@@ -148,10 +149,14 @@ impl Transfers {
         let delays = path.one_way.split_delay(times, delay);
         let has_transfers = matches!(traffic, Traffic::Datagrams | Traffic::Connection)
             || schedulers.iter().any(|scheduler| scheduler.is_probed(now, key, traffic == Traffic::Pong));
-        let is_evidence = has_transfers && !self.own_addresses.contains(&peer);
+        let is_remote = !self.own_addresses.contains(&peer);
         for (scheduler, delay) in schedulers.iter_mut().zip(delays) {
-            if !scheduler.update_exemption(now, key, sample) && is_evidence {
-                scheduler.add_delay(now, delay, sample, traffic);
+            if scheduler.update_exemption(now, key, sample) || !is_remote {
+                continue;
+            }
+            match has_transfers {
+                true => scheduler.add_delay(now, delay, sample, traffic),
+                false => scheduler.add_call_delay(now, key, delay, sample),
             }
         }
     }

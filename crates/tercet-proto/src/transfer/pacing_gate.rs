@@ -42,7 +42,9 @@ impl PacingGate {
         if !(self.settled_estimate / SEARCH_RATIO..self.settled_estimate * SEARCH_RATIO).contains(&estimate) {
             (self.settled_estimate, self.closed_until) = (estimate, self.closed_until.max(now + SETTLING_PERIOD));
         }
-        let min_delay_seconds = MIN_QUEUE_DEPTH.as_secs_f64().max(MIN_QUEUE_BYTES as f64 / estimate);
+        // The bursts of a new connection's slow start grow with the round trip.
+        let min_depth = MIN_QUEUE_DEPTH.max(controller.find_base_round_trip() / 2);
+        let min_delay_seconds = min_depth.as_secs_f64().max(MIN_QUEUE_BYTES as f64 / estimate);
         if controller.standing_delay_seconds > min_delay_seconds {
             (self.is_queue_deep, self.deep_at) = (true, Some(now));
         } else if controller.queue_depth < MIN_QUEUE_DEPTH {

@@ -1,10 +1,11 @@
 //! The order in which one partition's sessions use one direction of the node's link.
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
+use super::call_delay::CallDelay;
 use super::class_share::ClassShare;
 use super::concurrency::ConcurrencyLimit;
 use super::contention::{MESSAGE_PERIOD, TRANSFER_PERIOD};
@@ -39,6 +40,8 @@ const MIN_PAUSE: Duration = Duration::from_millis(8);
 struct NodeState {
     pacer: Mutex<Pacer>,
     charged_bytes: AtomicUsize,
+    /// The bytes that were delivered while transfers needed no grants.
+    unscheduled_bytes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -63,6 +66,7 @@ pub(crate) struct TransferScheduler {
     pub(super) is_cpu_busy: bool,
     pub(super) concurrency: ConcurrencyLimit,
     pub(super) probe: Probe,
+    call_delay: CallDelay,
 
     flows: Flows,
     queue: FlowOrder,
@@ -255,6 +259,8 @@ impl TransferScheduler {
                 false => self.observations.delivered_bytes += byte_count,
             }
             self.observations.late_bytes += if flow.as_deref().is_some_and(Flow::is_late) { byte_count } else { 0 };
+        } else {
+            self.node.unscheduled_bytes.fetch_add(byte_count as u64, Relaxed);
         }
         let Some(flow) = flow else { return };
         if let Some(share) = &mut self.queue.class_share {
@@ -296,7 +302,7 @@ impl TransferScheduler {
 impl TransferScheduler {
     pub(super) fn new(direction: Direction, link_mbit_per_s: u32) -> Self {
         let mut pacer = Pacer::new(direction, link_mbit_per_s);
-        pacer.contention.schedules_all = link_mbit_per_s > 0;
+        pacer.contention.schedules_all_until = if link_mbit_per_s > 0 { Time::MAX } else { Time::ZERO };
         Self { node: Arc::new(NodeState { pacer: pacer.into(), ..NodeState::default() }), ..Self::default() }
     }
 
@@ -341,6 +347,21 @@ impl TransferScheduler {
         // The partition's next grant may be rounds away.
         if is_pacing && now < self.paced_until + PACED_PING_INTERVAL {
             self.update_pacer(now, |_| ());
+        }
+    }
+
+    /// Takes a sample of a session that only exchanges messages. Starts the schedule if transfers delay those.
+    #[inline]
+    pub(super) fn add_call_delay(&mut self, now: Time, key: SessionKey, delay: Duration, round_trip: Duration) {
+        let count_bytes = || self.node.unscheduled_bytes.load(Relaxed);
+        if !self.flows.contains_key(&key)
+            && let Some(rate) = self.call_delay.add_sample(now, (delay, round_trip), count_bytes)
+            && !self.is_contended(now)
+        {
+            self.update_pacer(now, |pacer| {
+                pacer.contention.record_delayed_calls(now);
+                pacer.raise_rate(now, rate);
+            });
         }
     }
 

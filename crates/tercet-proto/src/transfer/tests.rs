@@ -389,6 +389,27 @@ fn leave_a_few_transfers_unscheduled_beside_ordinary_messages() {
     assert!(scheduler.is_contended(now));
 }
 
+/// Returns whether the schedule starts beside one transfer, while another session measures `delays_ms` in turn, one every 5 ms.
+fn is_single_transfer_scheduled(bytes_per_sample: usize, base_ms: u32, delays_ms: &[u32]) -> bool {
+    let (mut scheduler, keys, mut now) = (TransferScheduler::default(), create_keys(2), Time::ZERO);
+    scheduler.consume_allowance(now, keys[0], MIB);
+    for delay_ms in delays_ms.iter().cycle().take(40) {
+        now = now + 5 * MILLISECOND;
+        scheduler.record_delivery(now, keys[0], bytes_per_sample);
+        scheduler.add_call_delay(now, keys[1], *delay_ms * MILLISECOND, (base_ms + delay_ms) * MILLISECOND);
+    }
+    scheduler.is_contended(now)
+}
+
+#[test]
+fn schedule_a_single_transfer_only_if_it_delays_calls() {
+    assert!(is_single_transfer_scheduled(100_000, 1, &[5]));
+    assert!(!is_single_transfer_scheduled(100_000, 1, &[0]), "no queue");
+    assert!(!is_single_transfer_scheduled(100_000, 1, &[5, 5, 5, 0]), "jitter");
+    assert!(!is_single_transfer_scheduled(100_000, 20, &[5]), "a distant path");
+    assert!(!is_single_transfer_scheduled(2_000, 1, &[5]), "a slow transfer");
+}
+
 #[test]
 fn attribute_a_queue_to_its_direction() {
     for clock_offset in [Duration::ZERO, Duration::from_secs(4294)] {

@@ -219,9 +219,7 @@ fn assert_calls_pass_single_transfer(link_mbit_per_s: u32) {
     });
 }
 
-/// K125.
 #[test]
-#[should_panic(expected = "the transfer has delayed calls")]
 fn calls_pass_a_single_transfer() {
     assert_calls_pass_single_transfer(0);
 }

@@ -61,3 +61,34 @@ fn uploads_to_many_partitions_keep_the_queue_short() {
 fn uploads_to_many_partitions_keep_the_queue_of_a_very_slow_link_short() {
     assert_queue_is_short(20, 8, 72);
 }
+
+/// Calls that other traffic delays start the schedule, although the transfer has caused no queue.
+#[test]
+fn single_transfer_keeps_its_rate_under_a_foreign_delay() {
+    let mut shares = Vec::new();
+    for delay_ms in [[0, 0], [0, 6], [1, 20], [5, 10]] {
+        let scale = Scale { worker_count: 1, duration: Duration::from_secs(1), rate_factor: 1 };
+        let mut plan = Plan::generate(Scenario::Stampede, 0, scale);
+        let foreign_delay = delay_ms.map(|delay_ms| delay_ms * MILLISECOND);
+        plan.nodes[0].link.bottleneck = Some(Bottleneck { mbit_per_s: 100, max_wait: 20 * MILLISECOND, foreign_delay });
+        for has_calls in [false, true] {
+            shares.push(run_simulation(async {
+                let ((nodes, _), byte_count) = (start_nodes(&plan, 3).await, Arc::<AtomicUsize>::default());
+                let mut stores = Vec::new();
+                for node in &nodes[1..] {
+                    let uri = node.publish("store", &StoreRef::new(node, Host(byte_count.clone()))).unwrap();
+                    stores.push(nodes[0].connect::<StoreRef>(&uri).await.unwrap());
+                }
+                let (start, _upload) = (Instant::now(), stores[1].upload(create_stream(u64::MAX)));
+                while start.elapsed() < Duration::from_secs(3) {
+                    if has_calls {
+                        stores[0].append(Bytes::new()).await.unwrap();
+                    }
+                    sleep(5 * MILLISECOND).await;
+                }
+                byte_count.load(Relaxed) as f64 / start.elapsed().as_secs_f64() / 12.5e6
+            }));
+        }
+    }
+    assert!(shares.chunks(2).all(|pair| pair[1] > 0.75 * pair[0]), "shares without and with calls: {shares:?}");
+}
