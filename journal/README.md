@@ -109,6 +109,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [datagram-batches](decisions/streams/datagram-batches.md) | Deciding once for a run of datagrams, at both ends, saves 16% of a shard's CPU time for downloads of 100 KB and 8% for uploads. For 16 KB, the gain is within the noise. The targets of 32 and 54 µs are missed. |
 | [declared-files](decisions/streams/declared-files.md) | `with_length` and `FileOptions` replace what the library inferred from a file's age. A declared length is enforced at both ends, and travels in a frame of its own just before the message. |
 | [disk-and-descriptors](decisions/streams/disk-and-descriptors.md) | One `fdatasync` at a time runs beside the writes, with a window that follows the disk's measured rate. One semaphore type, of which a peer gets at most twice the free permits, shares both the descriptors and the blocking threads. |
+| [few-transfers](decisions/streams/few-transfers.md) | A node schedules even one transfer for a minute, once its calls to other peers have waited behind unscheduled ones. In `gigabytes.toml` that halves the slowdown's p99, from 18 to 8.5, and brings the calls' p99 within its limit, for a quarter more CPU time. The slowdown still misses its limit of 5 (K125). Scheduling all transfers gains no more, and costs a lone stream a fifth. |
 | [foreign-delay](decisions/streams/foreign-delay.md) | A drain measures the delay that others cause, and transfers keep their own queue above it. |
 | [kernel-pacing](decisions/streams/kernel-pacing.md) | On a full link, a long stream gets grants of up to 256 KiB, and `SO_MAX_PACING_RATE` spreads each over up to 8 ms. A shard with four threads at 1 Gbit/s then takes 2.4 to 3.7 CPU s/GB instead of 5.8 to 6.3; the target is 2.2. The rate controller is the same, and small grants remain for everything else, so the scheduler has grown again. |
 | [link-rate](decisions/streams/link-rate.md) | Distant sessions take their distance from a nearby peer for a queue. A node with `link_mbit_per_s` corrects that guess, which lets `workloads/distant.toml` pass; without the setting the correction made other stampedes worse, so the defect remains there (K62). |

@@ -20,6 +20,7 @@ Up to four transfers were left to TCP, which [filled the links' queues](../../me
 | Limits | 15 | 8.2 | 1.5; 5 | 3 | |
 
 A third of the workload on eight cores had a slowdown p99 of 10.2 and 10.4 with the first option, 6.5 with the second, and 6.4 to 7.3 with the others. Its calls' p99 was 8.5 and 8.8, 6.4, and 5.3 to 6.0 ms.
+The final rule had 8.3 and 7.0 ms there, in one run on busier cores.
 
 Scheduling all would have removed a regime, but each node starts at 100 Mbit/s, and follows the link of a slow peer. Single runs of the bulk benchmark:
 

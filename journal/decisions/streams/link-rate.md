@@ -28,3 +28,22 @@ So the default can pass as well, once the correction no longer harms the stamped
 
 The setting is the first and the highest rate, less 6% for headers. The controller still runs below it, so a value that is too high costs about a second of losses. It is off by default
 because an interface's nominal speed is often not what a virtual machine gets.
+
+## Paced grants on a distant path
+
+With paced grants, the workload failed again: 24.1 s and 3.0% dropped on an idle machine. A trace showed that the queue, 3.5 ms with the emulated link's burst, counted as deep. While grants were paced,
+the node then used 40 to 80% of the link, and small ones had filled it. Paced grants now need a queue of half the round trip. The standing delay counts up to 4 ms, so there are none beyond 8 ms without `link_mbit_per_s`.
+
+Single runs on eight shared cores, on which the shard waited for its core for 16 to 39% of the time:
+
+| | Last transfer, s | Dropped |
+|---|---|---|
+| Paced grants, three runs | 19.9, 20.4, 24.9 | 2.3, 2.9, 4.0% |
+| None (chosen); the second run on four cores | 18.6, 19.9 | 1.5, 1.5% |
+| Also, loss slows the estimate's rise | 20.7 | 2.0% |
+| The same with a linear penalty for loss behind a queue | 19.9 | 1.6% |
+| No rise of the estimate behind a tenth of the queue's depth | 21.2 | 1.5% |
+| The round trip adds at most 15%; 5% of the depth to the target delay | 20.7; 20.7 | 1.9; 1.2% |
+
+**The limit of 1% dropped stays missed.** The estimate follows the highest throughput, and stands 3 to 4% above the link's. On a round trip of 14 ms, a millisecond of delay lowers the rate by only 2.5%,
+so the queue stands 1 to 2 ms above its target, near its end. No variant was better beyond the noise.
