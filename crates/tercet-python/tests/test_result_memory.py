@@ -185,7 +185,9 @@ def test_containers_that_wait_for_their_caller_stay_within_its_share() -> None:
                 await asyncio.sleep(0.01)
             os.kill(child_id, signal.SIGSTOP)
             Store.may_return.set()
-            await asyncio.sleep(0.5)
+            for _ in range(250):  # A busy machine gets more time.
+                if Store.result_count < 100:
+                    await asyncio.sleep(0.01)
             print(Store.result_count)
             os.kill(child_id, signal.SIGKILL)
 
