@@ -188,6 +188,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | Entry | Conclusion |
 |---|---|
 | [baseline](measurements/baseline.md) | Figures of earlier versions on one machine. |
+| [blob-cases](measurements/blob-cases.md) | Late recipients, two blobs at once and killed schedulers cost nothing, and a restart of the host only delays the fetches. `toolchain.toml` meets its limits with up to 96 recipients on 16 cores, and misses them with 192. A worker's CPU time follows its wake-ups, not its bytes, and links of 25 Mbit/s stay a third idle. |
 | [blob-interfaces](measurements/blob-interfaces.md) | A blob costs about what a stream does through each interface, and saves 1 GB in about half the time. The worst gap was the command's 15 ms wait for a delayed acknowledgement at its exit, which is gone; the next is the copy in Python's `read_all`. |
 | [check-of-the-report](measurements/check-of-the-report.md) | The report's counts, latencies and link bytes agree with independent figures. Three attributions were wrong and are fixed: a paused host appeared as `fence`, an upload's wait at the host as `transfer`, and CPU time one second late. |
 | [cost-of-a-stampede](measurements/cost-of-a-stampede.md) | A stampede of 4 MB downloads takes 1.7 times the CPU time of plain TCP, and 1.2 times is the floor with the cipher and the handshakes. Whole chunks on a busy node gained nothing, and four transfers at once instead of eight cost 100 KB downloads a tenth, so both are removed. Downloads of 16 KB stay at 2.0 to 2.1 times their control, because four in ten need a second send. |
@@ -286,6 +287,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [check-lost-revocation](bugs/checker-and-tests/check-lost-revocation.md) | A lost `revoke` was reported as `DropWhileHeld` |
 | [check-merge-gift-delay](bugs/checker-and-tests/check-merge-gift-delay.md) | `merge` passed bounds that it had not checked |
 | [check-stalled-gift](bugs/checker-and-tests/check-stalled-gift.md) | The checker passed a gift that was stalled for a minute |
+| [flaky-application-tests](bugs/checker-and-tests/flaky-application-tests.md) | Tests of the applications failed at random |
 | [grid-crash-in-drain](bugs/checker-and-tests/grid-crash-in-drain.md) | The grid passed a run in which a shard crashed during its drain |
 | [old-compact-bound](bugs/checker-and-tests/old-compact-bound.md) | `merge` ignored a time bound for compact files of earlier releases |
 | [plain-sockets-lose-jobs](bugs/checker-and-tests/plain-sockets-lose-jobs.md) | Plain sockets lose 4% of jobs on a few shards beside large artifacts |

@@ -14,6 +14,7 @@ and without root. Each Python test was also repeated for 2 s, up to 120 times, w
 | `progress_of_a_fetch_from_a_third_node…` | 1 of 49 | A timeout of 600 ms | 5 s, and a transfer of twice that |
 | `upload_limit_holds_while_sources_are_renewed` | 2 of 8, paused for 75% of the time | A lifetime of 1 s | Lifetime and length are four times as large |
 | `record_that_a_lookup_has_returned…` | 1 at idle priority | The other shards decide a lookup after 2 s | It repeats the lookup |
+| `restore_in_place_is_a_miss_although_a_shard_was_down…` | 1 of 30 | It got the replacement, probably from a write that the paused shard had queued | Only the replaced record fails it |
 
 These were found by reading, and never seen.
 

@@ -158,11 +158,9 @@ async fn restore_in_place(fixture: &Fixture, key: Digest, replace_record: impl F
     let copies = paths.each_ref().map(|path| fs::read(path).unwrap());
     replace_record.await;
     paths.iter().zip(copies).for_each(|(path, copy)| fs::write(path, copy).unwrap());
-    assert_eq!(
-        connect_client(&fixture.cluster).await.read_record(key).await.unwrap(),
-        None,
-        "the replaced record has returned"
-    );
+    // A write that a paused shard has queued can store the replacement again after the restore.
+    let record = connect_client(&fixture.cluster).await.read_record(key).await.unwrap();
+    assert!(record.is_none_or(|record| record == "new"), "the replaced record has returned");
 }
 
 #[tokio::test]
