@@ -20,7 +20,8 @@ PLAIN_MIX = dict(
     open=0.15, pipeline=0.7, lazy=0.2, certificate=0.05, large=0.03, large_bytes=3e5, stream=0.03, messages=0.01,
     stream_bytes=7e5, slow_stream=0.1, drop_stream=0.1, sleep=0.15, sleep_us=1e5, detach=0.15, late_poll=0.1,
     writable=0.1, watch=0.1, field=0.1, grant=0.06, revocable=0.1, min_revoke_us=1e2, revoke_us=1e7,
-    delayed_certificate=0.3, use_long_lived=0.3, keep_long_lived=0.05,
+    delayed_certificate=0.3,
+    give_root=0.2, repeat_calls=0.1, use_long_lived=0.3, keep_long_lived=0.05,
     persistent=0.8, slow_load=0.1, blob=0.01, blob_bytes=2e6, revocable_blob=0.2,
 )  # fmt: skip
 FULL_MIX = dict(
@@ -33,6 +34,8 @@ REVOKING_MIX = dict(
     PLAIN_MIX,
     revocable=0.3,
     min_revoke_us=3e5,
+    give_root=0.6,
+    repeat_calls=0.4,
     detach=0.03,
     keep_long_lived=0.15,
     persistent=1.0,

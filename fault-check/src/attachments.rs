@@ -106,7 +106,9 @@ pub async fn read_stream(id: u64, chunks: impl futures::Stream<Item = Result<Byt
         match chunks.next().await {
             None => break "end".to_owned(),
             Some(Err(error)) => break error,
-            Some(Ok(chunk)) if chunk != get_pattern(id, offset, chunk.len()) => break "corrupt".to_owned(),
+            Some(Ok(chunk)) if chunk != get_pattern(id, offset, chunk.len()) => {
+                break "corrupt".to_owned();
+            }
             Some(Ok(chunk)) => offset += chunk.len(),
         }
     };

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::calls::{make_burst, make_call_with_id};
 use crate::object::{Refuser, TargetRef, create_object};
 use crate::process::*;
-use crate::references::{Held, choose_reference, keep_reference, record_state, remove_references, restrict_gift};
+use crate::references::{Held, choose_reference, keep_root, record_state, remove_references, restrict_gift};
 use crate::{blobs, release};
 
 pub fn create_key(index: usize) -> NodeKey {
@@ -26,7 +26,9 @@ pub fn format_address(index: usize) -> String {
 
 /// Sends a certificate of `parent` to the host of `carrier`. It may name another node.
 pub async fn pass_certificate(parent: Held, carrier: Held) {
-    let Some(mut recipient) = carrier.target.object_id().map(|id| id.host()) else { return };
+    let Some(mut recipient) = carrier.target.object_id().map(|id| id.host()) else {
+        return;
+    };
     if draw("second_redemption") {
         recipient = create_key(fastrand::usize(..get_globals().settings.node_count)).id();
     }
@@ -40,7 +42,9 @@ pub async fn pass_certificate(parent: Held, carrier: Held) {
 }
 
 pub fn take_step() {
-    let Some(held) = choose_reference() else { return };
+    let Some(held) = choose_reference() else {
+        return;
+    };
     if !record_state(&held) {
         remove_references(|other| other.id == held.id);
         if fastrand::u8(..4) > 0 {
@@ -71,7 +75,7 @@ pub async fn connect_to_peer() {
     let object = result.as_ref().ok().and_then(Remote::object_id).map(|id| id.to_string());
     record!("connect", id, start, read_clock(), index, object, result.as_ref().err().map(format_error));
     if let Ok(target) = result {
-        keep_reference(Held::new(id, target));
+        keep_root(Held::new(id, target));
     }
 }
 
@@ -186,6 +190,7 @@ pub fn run_node(settings: Settings) {
         next_id: 1.into(),
         pool: Mutex::default(),
         long_lived_pool: Mutex::default(),
+        latest_root: Mutex::default(),
         task_count: 0.into(),
         object_count: 0.into(),
         is_stopping: false.into(),

@@ -38,6 +38,8 @@ pub struct Globals {
     pub pool: Mutex<Vec<Held>>,
     /// Its references are replaced rarely, so they outlast several restarts of their hosts.
     pub long_lived_pool: Mutex<Vec<Held>>,
+    /// The latest reference from a URI, whose gifts have no earlier restrictions.
+    pub latest_root: Mutex<Option<Held>>,
     pub task_count: AtomicI64,
     pub object_count: AtomicI64,
     pub is_stopping: AtomicBool,

@@ -7,9 +7,11 @@ use std::time::Duration;
 use serde_json::json;
 use tercet::*;
 
-use crate::calls::make_burst;
+use crate::calls::{make_burst, make_call};
 use crate::object::{TargetRef, create_object};
 use crate::process::*;
+
+const REPEATED_CALL_COUNT: usize = 12;
 
 #[derive(Clone)]
 pub struct Held {
@@ -47,7 +49,17 @@ pub fn keep_reference(held: Held) {
     drop(evicted);
 }
 
+pub fn keep_root(held: Held) {
+    let mut latest_root = get_globals().latest_root.lock().unwrap();
+    if !get_globals().is_stopping.load(SeqCst) {
+        *latest_root = Some(held.clone());
+    }
+    drop(latest_root);
+    keep_reference(held);
+}
+
 pub fn remove_references(is_selected: impl Fn(&Held) -> bool) {
+    get_globals().latest_root.lock().unwrap().take_if(|held| is_selected(held));
     for pool in [&get_globals().pool, &get_globals().long_lived_pool] {
         // A destructor can take the lock.
         let removed: Vec<_> = pool.lock().unwrap().extract_if(.., |held| is_selected(held)).collect();
@@ -95,8 +107,22 @@ pub fn adopt_reference(held: Held, depth: u32) {
             record!("watch", id, null);
         });
     }
+    if draw("repeat_calls") {
+        spawn_task(repeat_calls(held.clone()));
+    }
     if draw("keep") {
         keep_reference(held);
+    }
+}
+
+/// Keeps calling `held` across the restarts of its host, until it breaks.
+async fn repeat_calls(held: Held) {
+    for _ in 0..REPEATED_CALL_COUNT {
+        sleep_between(3e5, 1e6).await;
+        if !record_state(&held) {
+            return;
+        }
+        make_call(&held, 3, false).await;
     }
 }
 
@@ -151,7 +177,9 @@ thread_local! {
 pub fn create_gift(id: u64, carrier: u64, node: &Node, call_time: Option<u64>, depth: u32) -> TargetRef {
     let is_result = call_time.is_some();
     let recent = RECENT.with_borrow(|recent| fastrand::choice(recent).cloned()).filter(|_| fastrand::bool());
-    let existing = recent.or_else(choose_reference).filter(|_| !draw(if is_result { "new_result" } else { "new" }));
+    let root = draw("give_root").then(|| get_globals().latest_root.lock().unwrap().clone()).flatten();
+    let existing =
+        root.or(recent).or_else(choose_reference).filter(|_| !draw(if is_result { "new_result" } else { "new" }));
     let existing = existing.filter(|held| call_time.is_none_or(|time| held.received_at < time));
     let parent = existing.unwrap_or_else(|| create_object(node));
     if depth < 3 && draw("call_before_gift") {
