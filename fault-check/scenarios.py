@@ -70,6 +70,25 @@ SCENARIOS = {
         previous_nodes=(0, 2, 3),
         max_fault_seconds=1,
     ),
+    "rapid": Scenario(
+        [
+            "takeover",
+            "takeover",
+            "restart",
+            "kill_successor",
+            "kill_predecessor",
+            "cut",
+            "delay",
+            "replay",
+            "loss",
+            "udp",
+        ],
+        dict(FULL_MIX, steps_per_second=25, persistent=1.0, give_root=0.5, repeat_calls=0.2, certificate=0.15),
+        DEFAULT_TIMEOUTS,
+        faulty_nodes=(0, 1),
+        fault_interval_seconds=0.25,
+        max_fault_seconds=1.5,
+    ),
     "everything": Scenario(ALL_FAULTS, FULL_MIX, SHORT_TIMEOUTS, previous_nodes=(3, 4), max_fault_seconds=5),
 }
 

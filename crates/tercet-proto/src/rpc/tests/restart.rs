@@ -630,12 +630,30 @@ fn continue_a_withheld_call_before_a_refused_detached_one() {
     let (mut cluster, reference) = create_cluster();
     cluster.suspend_holders(true);
     cluster.start_call(reference, create_call(vec![0]));
-    let refusal = cluster.endpoints[CALLER].reference(reference).start_refusal();
-    cluster.endpoints[CALLER].reference(reference).end_refusal(refusal, false);
+    cluster.discard_refusal(CALLER, reference);
     cluster.hand_over();
     cluster.run_for(SECOND);
     cluster.finish_loads();
     assert_eq!(cluster.list_payloads(), [0], "the withheld call has not run");
+}
+
+/// K392.
+#[test]
+#[should_panic(expected = "OutcomeUnknown(BrokenReference(Session(Restarted)))")]
+fn report_no_broken_reference_for_a_large_result_that_a_restart_interrupts() {
+    let (mut cluster, reference) = create_cluster();
+    let call = cluster.start_call(reference, OutgoingCall::default());
+    let request = cluster.take_request(HOST).unwrap();
+    cluster.suspend_holders(true);
+    cluster.endpoints[HOST].request(request.id).finish(Ok(create_call(vec![0; 4 << 20]).message));
+    cluster.poll_endpoint(HOST);
+    let record = cluster.stop_host();
+    cluster.start_successor(&record).unwrap();
+    cluster.run_for(2 * SECOND);
+    cluster.finish_loads();
+    assert!(cluster.get_state(CALLER, reference) == ReferenceState::Healthy);
+    let error = cluster.find_outcome(call).unwrap().err();
+    assert_eq!(error, Some(CallError::OutcomeUnknown(UnknownReason::SessionEnded(SessionError::Restarted))));
 }
 
 /// K236.
