@@ -1,7 +1,7 @@
-# After one short transfer, every waiting download held a chunk
+# After one short transfer, most waiting downloads held a chunk
 
 **Conclusion.** A few short replies made the node predict that each new stream would end before the rest of a chunk. New sources then passed the streams that held one, until
-nearly all held 128 KiB. The rank of a holder is now halved for every four queued holders, which bounds their number.
+most held 128 KiB. The rank of a holder is now halved for every four queued holders, which bounds their number.
 
 **Found as** a growth of 339 to 394 MiB in three fleet runs of `stampede-download.toml`, against 63 on one machine (K185).
 
@@ -15,6 +15,8 @@ machine's is 63. A grant is 200 µs of the rate, so on loopback it covers a chun
 | Seed 63 with 3% of long replies instead of 0.5%, 800 Mbit/s | 254 | 51 |
 | Seed 64, 2,500 Mbit/s | 84 | 29 |
 | 23 real machines and 2,000 workers; the estimate rose from 15 to 460 MB/s within a second | 87 | 45 |
+
+With the fix, the first row's growth is 22.5, 23.6 and 24.6 MiB, against 153 and 188 in the old build's runs between those. Seeds 71 to 73 give 23 to 30. In the first test below, 196 of 196 streams held a chunk before it.
 
 The large fleet's reports were gone, and the small one stayed within the limit. That the large one had this cause is therefore inferred from its seed, its rate of about 300 MB/s, and the size.
 
