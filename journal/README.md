@@ -708,7 +708,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [class-backlog](bugs/transfer-scheduler/class-backlog.md) | An interactive upload lost its share while it had credit |
 | [foreign-loss](bugs/transfer-scheduler/foreign-loss.md) | Transfers got a few percent of a link that other flows overflowed |
-| [held-chunks](bugs/transfer-scheduler/held-chunks.md) | After one short transfer, every waiting download held a chunk |
+| [held-chunks](bugs/transfer-scheduler/held-chunks.md) | After one short transfer, most waiting downloads held a chunk |
 | [light-class-grant](bugs/transfer-scheduler/light-class-grant.md) | A paced grant of a light class lasted minutes |
 | [near-peer](bugs/transfer-scheduler/near-peer.md) | One nearby peer failed 84% of the handoffs of distant peers |
 | [new-node](bugs/transfer-scheduler/new-node.md) | A new node served the sessions with the lowest keys |

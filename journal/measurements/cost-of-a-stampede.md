@@ -22,6 +22,9 @@ Samples of 0.5 ms on the shard's core in `stampede-download.toml`, for each down
 
 The limit is plain TCP with the cipher and the key exchange: 2,520 µs, or 1.2 times. The target of 1.5 leaves 630 µs beyond that, and Tercet takes 1,070.
 
+Without the profiler, on 16 quieter cores, the last of 5,000 transfers ended after 14.8 and 14.8 s with the revert below and [bounded chunks](../bugs/transfer-scheduler/held-chunks.md), and after 15.7 s
+without them. All three runs met every limit. Plain TCP took 9.3 and 11.5 s two minutes later, so the ratio is 1.3 to 1.6.
+
 - **No function of Tercet has 1% of the core.** The RPC layer has 3.4 to 4.1%, the link 2.6%, the driver 2%, the scheduler 1.6% and streams 1.8 to 2.2%. That is about 25 µs for each of 31 chunks.
 - **Waiting costs datagrams.** The shard sends 220 µs more of them with 5,000 workers, who wait five times as long. A waiting worker pings each second and gets a report of its wait every two.
   The ping keeps the promise to suspect a silent host within 3 s.
