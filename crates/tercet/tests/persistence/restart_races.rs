@@ -190,14 +190,16 @@ async fn calls_and_gifts_behind_an_interrupted_handler_never_run() {
     let (gift, certificate) =
         (recipient.give_counter(awaited.clone()).await, awaited.issue_certificate(recipient.node.id()).await);
     let gift_call = gift.add(10);
-    detached.sleep(TIMEOUT).detach().unwrap();
+    detached.hang().detach().unwrap();
+    // A call that is still unsent at the suspension would run at the successor.
+    wait_until(|| std::fs::read_to_string(host.get_path("2")).unwrap() == "100").await;
     host.take_over().await;
     assert_matches!((calls.0.await, calls.1.await), (Err(CallError::OutcomeUnknown(_)), Err(_)));
     gift_call.await.unwrap_err();
     gift.add(10).await.unwrap_err();
     recipient.node.redeem::<CounterRef>(certificate.unwrap()).add(10).await.unwrap_err();
     assert_matches!(detached.add(1).await, Err(CallError::NotExecuted(_)));
-    assert_eq!((awaited.get().await, host.open_counter(2).await.1.get().await), (Ok(0), Ok(0)));
+    assert_eq!((awaited.get().await, host.open_counter(2).await.1.get().await), (Ok(0), Ok(100)));
 }
 
 #[tokio::test]
