@@ -132,7 +132,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [benchmark-of-the-targets](decisions/testing/benchmark-of-the-targets.md) | They use the benchmark's hosts, generators and metrics, with kernel links, instead of two programs of their own. That took about 1,000 lines instead of 2,700, and the controls match those of the programs. |
 | [bottleneck-links](decisions/testing/bottleneck-links.md) | The grid, the simulator and the benchmark emulate a tail-drop queue, which loopback lacks. |
-| [ci-phases](decisions/testing/ci-phases.md) | CI builds everything first, beside the deterministic checks, and runs the tests that have real-time limits afterwards. Six tests that depended on timing were changed or removed, and nothing is retried. The tests of planned restarts still need their holders to answer within the product's 1 s, which took up to 196 ms beside other load, and failed only at load averages above 200. |
+| [ci-phases](decisions/testing/ci-phases.md) | CI builds everything first, beside the deterministic checks, and runs the tests that have real-time limits afterwards. Tests that depended on timing were changed or removed, and nothing is retried. The tests of planned restarts still need their holders to answer within the product's 1 s, which took up to 196 ms beside other load, and failed only at load averages above 200. |
 | [cluster-simulation](decisions/testing/cluster-simulation.md) | Whole nodes run on one runtime with paused time. |
 | [fault-workloads](decisions/testing/fault-workloads.md) | Open-loop load follows from the seed, and continues while nodes die. |
 | [fleet-queue](decisions/testing/fleet-queue.md) | Each machine derives fixed time slots from one list of runs, so nothing must reach it between runs. `toolchain` cannot run at its full size on 2 cores for 66 recipients, so the list has one variant with its bytes and one with its recipients. |
