@@ -45,7 +45,8 @@ for each partition. Nothing changes for one partition.
 | The same without false pauses | 7 | 10 |
 
 Those runs chose short grants by the wait for a reservation, which would also have changed nodes with one partition. With five runs at a time on cores that compilers shared,
-every variant had a p99 of 73 to 112 ms, the chosen one 80.
+every variant had a p99 of 73 to 112 ms, the chosen one 80. The final code had a p99 of 20 and 21 ms, beside 68 for the earlier one, and 80 in one run without a control
+at a load average of about 1,000.
 
 **Cost.** Short grants take more CPU time, and so do small ones where paced ones were used: below 160 Mbit/s with four busy partitions, and 640 with 16.
 
