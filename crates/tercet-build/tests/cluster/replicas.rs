@@ -176,16 +176,19 @@ async fn one_shard_with_an_earlier_map_decides_nothing() {
     let mut fixture = Fixture::start_shards_with_early_repair(3).await;
     let (uris, node) = (load_shard_uris(&fixture.cluster), Node::builder().start().await.unwrap());
     fixture.client = connect_node(&node, &fixture.cluster).await;
+    // A copy for the paused shard would wait in its socket.
+    let [text, absent_text] =
+        ["text", "absent"].map(|prefix| fixture.select_texts(prefix, |candidates| candidates[2] == 1).next().unwrap());
+    let get_status = |fixture: &Fixture| fixture.client.shard_map().find_status(uris[2].node_id());
     fixture.kill_shard(2).await;
     wait_for_repair(&uris[..2]).await;
+    wait_until(|| get_status(&fixture) == Some(ShardStatus::Down)).await;
     let schedulers = load_uris(&list_uri_files(&fixture.cluster.schedulers)).unwrap();
     fixture.cluster.schedulers[0].send_signal(Signal::KILL).unwrap();
     fixture.cluster.shards[1].send_signal(Signal::STOP).unwrap();
     fixture.cluster.shards[2].restart().await.unwrap();
-    wait_until(|| fixture.client.shard_map().active_ids().len() == 3).await;
-    // A copy for the paused shard would wait in its socket.
-    let [text, absent_text] =
-        ["text", "absent"].map(|prefix| fixture.select_texts(prefix, |candidates| candidates[2] == 1).next().unwrap());
+    // The others can mark the paused shard as down before the client has seen three active ones.
+    wait_until(|| get_status(&fixture) == Some(ShardStatus::Active)).await;
     let digests = [fixture.client.upload_bytes(hash_text(&text), text.into()).await.unwrap().digest];
     // The fixture's client would send the later map.
     node.shutdown().await;
