@@ -202,6 +202,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [fleet-with-bytes](measurements/fleet-with-bytes.md) | With real bytes, a job's p99 is a fifth of gRPC's and 1.4 times that of plain sockets. References survive the full `crash.toml`. A blob reaches 5,000 workers in 2.1 times one copy's time, over links that carry 1.1 copies; their machines' cores are the limit. Both stampedes of transfers miss their limits. |
 | [fleet-with-deployments](measurements/fleet-with-deployments.md) | `deploy.toml` passes in both modes. A stampede of downloads still takes 347 MiB, and `gigabytes.toml` misses its limits, on a fleet whose hottest shard machine lacked CPU time. |
 | [fleet](measurements/fleet.md) | A fleet shows extra round trips and full links, which loopback hides. |
+| [fresh-clone](measurements/fresh-clone.md) | The README's two commands, the tutorial and every installation work. Two documented commands failed, and are corrected. |
 | [gigabytes-tail](measurements/gigabytes-tail.md) | Up to four transfers are left to TCP, and they overflow the links' queues, which drop about 3% of all packets. Pacing even a single transfer cuts the slowdown's p99 to a half or less, but still misses the limits and costs 40 to 90% more CPU time. Only `link_mbit_per_s` turns that on (K125). |
 | [job-roofline](measurements/job-roofline.md) | A job needs one and a half round trips and four wake-ups. |
 | [known-causes](measurements/known-causes.md) | Stampedes no longer starve calls or drop a giver's replies, but a byte and a short stream still cost 2.3 to 2.6 times what they do on plain TCP, and a paced link now costs more CPU time and handoff latency than in 0.3.0. |
