@@ -9,7 +9,7 @@ The p99 of a cold stampede on one core was 72 times the release's until [a fix](
 
 Commits aea54ba and a5661ef3 alternated three times on a virtual machine with 32 AMD EPYC cores, with default settings. A run is
 `tercet-bench --quick --runs 1`, then `scripts/run-experiment.sh` with `peak-short` and `wide-short`. Each commit used its own grid and benchmark.
-Only a5661ef3's runs included the other systems, whose figures are in [performance.md](../../docs/performance.md#one-host).
+Only a5661ef3's runs included the other systems, whose figures are in [release-0-2](release-0-2.md#one-host).
 
 The virtual CPUs waited 9, 114 and 15 s for the hypervisor in aea54ba's runs, and 48, 6 and 1 s in a5661ef3's. The two runs with long waits
 have the highest latency and CPU use of `peak-short`. No grid run had a failed operation or a violation.
@@ -82,7 +82,7 @@ not shown that it explains [the fleet's cold stampede](fleet-of-version-4.md#the
 
 ## After the smaller core
 
-[performance.md](../../docs/performance.md#on-one-machine) now has the figures of 60ec0b5 (five runs of each grid experiment) and ac78db8 (three more of
+[release-0-2](release-0-2.md#on-one-machine) now has the figures of 60ec0b5 (five runs of each grid experiment) and ac78db8 (three more of
 `peak-short`, and `tercet-bench`). Other tenants used the hosts' CPUs in most runs of `peak-short`. We chose the limit of 10 s of waiting after
 seeing the results; a wait is known only for a group of consecutive experiments. These are all job p99s, in ms and in order, with the runs within the limit in bold:
 

@@ -2,7 +2,7 @@
 
 **Conclusion.** A fleet shows extra round trips and full links, which loopback hides.
 
-docs/performance.md has the method, and the figures of [the third fleet](#the-third-fleet). Fleets A and B ran ee85962 with the changes of
+[release-0-2](release-0-2.md#the-main-job) has the method, and the figures of [the third fleet](#the-third-fleet). Fleets A and B ran ee85962 with the changes of
 5be69fa and 1e0e8eb, with 60 s of peak and separate stampedes. Their faults and overload ran 768fb6e.
 
 | Three runs each | aea54ba | Version 4 |

@@ -3,7 +3,7 @@
 **Conclusion.** Stampedes no longer starve calls or drop a giver's replies, but a byte and a short stream still cost 2.3 to 2.6 times what they do on
 plain TCP, and a paced link now costs more CPU time and handoff latency than in 0.3.0.
 
-[docs/performance.md](../../docs/performance.md#under-load) had these figures at 2db4e1e0. They are medians and ranges of three alternating runs of
+docs/performance.md had these figures at 2db4e1e0. They are medians and ranges of three alternating runs of
 that commit and of 746687ab, on a virtual machine with 32 AMD EPYC cores that ran nothing else. All cases but the grid's use 16 of them. The decision
 entries have better figures for several rows, from a shared Xeon machine on which a stream costs about half as much CPU time.
 

@@ -33,5 +33,5 @@ The gain of [batches](../decisions/streams/datagram-batches.md) for 100 KB, 16% 
 ## A disturbed comparison with 746687ab
 
 In three alternating runs at 74d5aed6, the virtual CPUs waited up to 565 s for their host. That commit had long grants, which were removed afterwards. It ended `stampede-download.toml` at 24, 36 and 29 s, against 41,
-120 and 63, and passed once. A download of 16 KB cost it 99 to 106 µs, against 95 to 100. The 0.3.0 column of [docs/performance.md](../../docs/performance.md#under-load) has its wide jobs from these runs, and all else from
+120 and 63, and passed once. A download of 16 KB cost it 99 to 106 µs, against 95 to 100. The 0.3.0 column of docs/performance.md at 0cace30c had its wide jobs from these runs, and all else from
 [known-causes](known-causes.md), as are the rows with 50,000 workers for both releases.

@@ -82,6 +82,6 @@ they take 28 and 94 s, but a clean build needs 100 s more CPU time, so the profi
 - The first result's p99 is worse with 5,000 downloads, as above. On 20 machines, residents' p99 during downloads rose from 18–23 ms to 30–291 ms
   with a0195a9. Acknowledgements after a stall may inflate the estimate; that was not traced, nor measured again after c84786e.
 - Both directions behind a 5 ms queue have little margin in the simulator. Seed 14 drops 3.4% (3.6% with probes), over the bound of 2%.
-- 100 Mbit/s with a 1 ms queue drops 4%. docs/performance.md has the other misses.
+- 100 Mbit/s with a 1 ms queue drops 4%. [release-0-2](../../measurements/release-0-2.md#a-full-link) has the other misses.
 - At 10 Gbit/s the host's one core is the limit, and the rate is only partly used.
 - The token bucket stays, because it chooses the path of unscheduled sessions. No test covers competition with real TCP flows.

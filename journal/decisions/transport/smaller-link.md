@@ -51,7 +51,7 @@ which are 128 bytes apart at this size, so a smaller type gains nothing until it
 | The whole heap, one run | 3,063 | 2,799 | Also a smaller `Session` and `Export` |
 
 `tercet-bench memory` went from 4,139 (4,137–4,281) to 3,488 (3,448–3,636) bytes in three alternating runs on an overloaded machine.
-[Performance](../../../docs/performance.md) has the figure of a separate measurement. Tables, with their spare capacity, take 566 bytes of the heap.
+[release-0-2](../../measurements/release-0-2.md#one-host) has the figure of a separate measurement. Tables, with their spare capacity, take 566 bytes of the heap.
 
 ## A contact
 
