@@ -15,7 +15,7 @@ and without root. Each Python test was also repeated for 2 s, up to 120 times, w
 | `upload_limit_holds_while_sources_are_renewed` | 2 of 8, paused for 75% of the time | A lifetime of 1 s | Lifetime and length are four times as large |
 | `record_that_a_lookup_has_returned…` | 1 at idle priority | The other shards decide a lookup after 2 s | It repeats the lookup |
 | `restore_in_place_is_a_miss_although_a_shard_was_down…` | 1 of about 35 | It got the replacement, probably from a write that the paused shard had queued | Only the replaced record fails it |
-| `one_shard_with_an_earlier_map_decides_nothing` | 1, with 32 threads on two shared cores | Its client never saw three active shards. Probably the paused one was marked as down first; 40 runs did not repeat it. | It waits only for the restarted shard |
+| `one_shard_with_an_earlier_map_decides_nothing` | 1, with 32 threads on two shared cores | Its client never saw three active shards. Probably the paused one was marked as down first. With 24 copies on two cores, 3 of 12 did not finish. | It waits only for the restarted shard: 12 of 12 beside those |
 
 These were found by reading, and never seen.
 
