@@ -366,6 +366,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [rolling-restart-on-one-machine](bugs/driver-starvation/rolling-restart-on-one-machine.md) | Two fleet workloads fail on one machine |
 | [session-lockout](bugs/driver-starvation/session-lockout.md) | A starved host accepted no session, and stalled its gifts |
 | [stalled-gifts](bugs/driver-starvation/stalled-gifts.md) | A starved host delays the first calls of gifts (partly open) |
+| [stampede-behind-a-network-queue](bugs/driver-starvation/stampede-behind-a-network-queue.md) | A stampede's late calls fail behind a long network queue |
 | [starved-run-queue](bugs/driver-starvation/starved-run-queue.md) | A starved process did not count its driver's wait in the run queue |
 | [starved-timers](bugs/driver-starvation/starved-timers.md) | A backlog of blocking handlers stopped all timers |
 | [stopped-thread](bugs/driver-starvation/stopped-thread.md) | A wait panicked after its node's runtime had ended |

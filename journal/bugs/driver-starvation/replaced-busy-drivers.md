@@ -30,3 +30,9 @@ On four cores beside 16 busy loops, the shard got one core, which is too little 
 | The fix | 42,235; 47,476 | 3,748; 3,805 | 6.4; 10.3 and 7.4; 11.6 | 0.80, 0.71 | 229, 242 |
 
 These calls have a timeout of 30 s, so the late ones succeeded.
+
+On the fleet, the stampede's success rose from 46% to 83.5%, and the handler's p99 fell from 524 to 33 ms, in one run each. The p99 of the host's queue stayed at 11.7 s, so it has
+[another cause](stampede-behind-a-network-queue.md), and this defect may explain only a part of the first run.
+
+With four threads on four cores and a trivial handler, a peer cost 125, 127 and 132 µs against 145, 158 and 141 before, in alternating runs on a loaded machine. The p99 of the last pair,
+whose load was nearest to its schedule, was 1.6 s for both.
