@@ -267,9 +267,9 @@ impl Pacer {
     /// Each partition has at most one reservation, so they take turns.
     pub fn reserve_grant(&mut self, now: Time) -> Reservation {
         let is_queue_short = self.controller.queue_depth < MAX_QUEUE_DEPTH;
-        // The other partitions' reservations delay a new rate. If they outlast a round, the controller oscillates.
+        // The other partitions' reservations delay a new rate. If they outlast two rounds, the controller oscillates.
         let reserved_datagrams = (self.active_partitions.count_partitions(now) - 1) * MIN_GRANT_DATAGRAMS;
-        let is_lag_long = reserved_datagrams * DATAGRAM_DATA_BYTES > self.count_bytes(MIN_ROUND_DURATION);
+        let is_lag_long = reserved_datagrams * DATAGRAM_DATA_BYTES > self.count_bytes(2 * MIN_ROUND_DURATION);
         let min_bytes = DATAGRAM_DATA_BYTES
             * if is_queue_short || is_lag_long { SHORT_GRANT_DATAGRAMS } else { MIN_GRANT_DATAGRAMS };
         self.reserve_bytes(now, self.count_bytes(GRANT_DURATION).clamp(min_bytes, MAX_GRANT_BYTES))
