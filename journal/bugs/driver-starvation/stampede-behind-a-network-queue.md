@@ -12,4 +12,17 @@
 - **Fix:** Not attempted. A window of half the handoff's time would have covered the fleet's run, but only moves the limit, and delays the report of a lost session to the handoff's timeout.
   The cause is that senders add load while the queue grows.
 - **Wrong guesses:** Deferred bulk calls, the memory of replies, and discards of old datagrams. None explains a stop in all partitions at once while handshakes continue.
-- **Test:** None.
+- **Test:** `first_calls_succeed_behind_a_queue_that_outlasts_the_start_window` is expected to fail. On simulated time and with the default settings, 700 workers call a gift at once, through a
+  link of 1 Mbit/s that drops nothing. The link needs 3 s for their first messages, and 78 calls time out after 30 s, in each of 30 runs. Its control spreads them over 3.5 s, and none fails.
+
+| Simulated workers, all at once | Failed calls | Slowest success, s |
+|---|---|---|
+| 400 | 0 | 1.7 |
+| 600 | 7 | 29.8 |
+| 800 | 146 | 26.3 |
+| 1,000 | 303 | 30.0 |
+| 1,200 | 617 | 2.496 |
+| 1,200, with a queue of 100 ms that drops packets | 330 | 16.1 |
+| 1,200, with 10 Mbit/s | 0 | 0.5 |
+
+With 1,200 workers no call succeeds after the start window, as on real processes. A short queue does not prevent failures either; those were broken references, and were not traced.

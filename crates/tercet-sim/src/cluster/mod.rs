@@ -13,6 +13,8 @@ mod kernel_pacing;
 mod mailbox;
 mod network;
 #[cfg(test)]
+mod network_queue;
+#[cfg(test)]
 mod partitions;
 mod process;
 mod queue;

@@ -75,7 +75,9 @@ pub async fn start_configured_nodes(
     for index in 0..node_count {
         let name = NodeName { identity: index as u32, incarnation: 0 };
         let process = Arc::new(Process::new(name, plan.nodes[index], network.clone(), Instant::now()));
-        let builder = Node::builder().platform(process.clone()).key(NodeKey::from_bytes([index as u8; 32]));
+        let mut key_bytes = [index as u8; 32];
+        key_bytes[1] ^= (index >> 8) as u8;
+        let builder = Node::builder().platform(process.clone()).key(NodeKey::from_bytes(key_bytes));
         nodes.push(builder.config(config.clone()).listen(to_address(index)).start().await.unwrap());
         processes.push(process);
     }
