@@ -294,6 +294,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [old-compact-bound](bugs/checker-and-tests/old-compact-bound.md) | `merge` ignored a time bound for compact files of earlier releases |
 | [plain-sockets-lose-jobs](bugs/checker-and-tests/plain-sockets-lose-jobs.md) | Plain sockets lose 4% of jobs on a few shards beside large artifacts |
 | [refused-replay-in-simulator](bugs/checker-and-tests/refused-replay-in-simulator.md) | The simulator took the refusal of a replayed call for its outcome |
+| [review-of-changed-tests](bugs/checker-and-tests/review-of-changed-tests.md) | Review of the tests that were changed to remove flakiness |
 | [slow-fork-test](bugs/checker-and-tests/slow-fork-test.md) | A test of forked Python children timed out on an overloaded machine |
 | [stall-bound-and-memory-waits](bugs/checker-and-tests/stall-bound-and-memory-waits.md) | The simulator's bound on a stalled call ignored waits for memory |
 | [stall-bound-and-queued-streams](bugs/checker-and-tests/stall-bound-and-queued-streams.md) | The simulator's bound on a stalled call missed two restarts of its timeout |

@@ -143,3 +143,23 @@ pub fn record_timings(timings: impl Iterator<Item = (TimingPhase, Duration)>) {
         recorder.replace_phases(timings.map(|(phase, duration)| (convert_phase(phase), duration)).collect());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn library_delay_appears_in_its_phase_and_in_no_other() {
+        let delay = Duration::from_secs(2);
+        for &phase in TimingPhase::ALL {
+            let (recorder, _) = PhaseRecorder::record_operation(|| {
+                record_timings([(phase, delay)].into_iter());
+                std::future::ready(())
+            });
+            let phases = recorder.take_recording().phases;
+            let actual = Vec::from_iter(phases.iter().map(|(phase, duration)| (phase.to_string(), duration)));
+            let expected_name = if phase == TimingPhase::Queue { "host_queue" } else { phase.name() };
+            assert_eq!(actual, [(expected_name.to_owned(), delay)]);
+        }
+    }
+}
