@@ -134,6 +134,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [bottleneck-links](decisions/testing/bottleneck-links.md) | The grid, the simulator and the benchmark emulate a tail-drop queue, which loopback lacks. |
 | [ci-phases](decisions/testing/ci-phases.md) | CI builds everything first, beside the deterministic checks, and runs the tests that have real-time limits afterwards. Tests that depended on timing were changed or removed, and nothing is retried. The tests of planned restarts still need their holders to answer within the product's 1 s, which took up to 196 ms beside other load, and failed only at load averages above 200. |
 | [cluster-simulation](decisions/testing/cluster-simulation.md) | Whole nodes run on one runtime with paused time. |
+| [fault-check](decisions/testing/fault-check.md) | At `5fc6d769`, 22 runs with 1,478,096 calls and 1,147 faults had no duplicate, wrong order, wrong object, false outcome, revived right or corrupt byte. Five of them failed one rule, with 127 timeouts while their processes had no CPU time; with CPU time, the same seeds passed. Four lesser defects are now K390 to K393. |
 | [fault-workloads](decisions/testing/fault-workloads.md) | Open-loop load follows from the seed, and continues while nodes die. |
 | [fleet-queue](decisions/testing/fleet-queue.md) | Each machine derives fixed time slots from one list of runs, so nothing must reach it between runs. `toolchain` cannot run at its full size on 2 cores for 66 recipients, so the list has one variant with its bytes and one with its recipients. |
 | [grid-launcher](decisions/testing/grid-launcher.md) | One plan, and no coordinator. |
