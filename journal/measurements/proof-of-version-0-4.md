@@ -26,7 +26,7 @@ The failures at 0cace30c are in [their own entry](../bugs/checker-and-tests/stal
 |---|---|---|
 | 61689379 | `ReferenceOrder`: a call was skipped before its deadline | The host's clock runs at 200%, and the nodes were cut off from 0.09 s on. The call was made at 4.25 s and dropped at 17.51 s; the checker allows that from 19.25 s. By the offset from before the outage, its deadline was at 17.2 s, and that of the next call, which ran, at 17.6 s. Its caller already had `OutcomeUnknown`. |
 | 61325227 | `CallDropped` on a confirmed reference | After a pause of 42 s, the host refused a call whose prerequisite had expired. The gift was made behind that call before its error was read, so it must fail. |
-| 61809448 | The same | Also a gift behind dropped calls after a pause of 42 s. It was read less closely. |
+| 61809448 | The same | The same sequence. |
 | 62008704 | A call stalled for 50 s, against a bound of 45 s | It was behind a detached call, which broke the reference at 50 s with a `BufferedBytes` limit. The bound counts only a wait for memory that succeeds. |
 | 60085985, 62004802 | `StalledGift`; `RevocationTimeout` | K16: four TCP-only nodes, of which some have one or two connections. |
 | 60280253 | `HandoffTimeout` | K371. The session was probably never confirmed, and so never dialled. That was not verified. |
@@ -45,7 +45,7 @@ At 00af54a5, without a sanitizer, so without the limit on single allocations. Te
 | Target | Inputs | Parsers added since 746687a |
 |---|---|---|
 | `frame` | 30,943,573 | The new frames, certificate groups, classes, timings, declared lengths |
-| `session` | 41,643 | The same in a live session. It had injected only tags below 48, which omitted ten new frames. |
+| `session` | 41,643 | The same in a live session. It had injected only tags below 48, which omitted eleven new frames. |
 | `parameters` (new) | 69,607 | Features, releases and the other handshake parameters |
 | `packet` | 57,701 | The new packet frames and secondary connections, without keys |
 | `state` | 1,967,789 | The state file, restore tokens, quota paths |
