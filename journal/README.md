@@ -211,7 +211,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [pools-groups-and-connections](measurements/pools-groups-and-connections.md) | Four streams of one session reach 89% of AES-GCM on TCP, from 23%. A giver with 32 gifts a job doubles its rate on four cores, and a job with 4,000 references takes a quarter less. A stampede of downloads, a paced link, one stream and short downloads are unchanged. |
 | [proof-of-version-0-4](measurements/proof-of-version-0-4.md) | At 5fc6d769, 3 of 1,000,000 protocol seeds fail, and their traces show no wrong answer: each check is stricter than the guarantees (K372). All 276 checks of the mutation script detect their mutation. Thirteen fuzz targets found nothing in ten minutes each. Earlier seeds found two defects that stay open, K370 and K371. After 5fc6d769, `tercet-proto` did not change up to this entry, and `tercet-sim` gained one cluster test. |
 | [quic-peers](measurements/quic-peers.md) | quinn 0.11 and s2n-quic-dc 0.91 run all six call and transfer scenarios of `tercet-bench`. In first runs on a shared machine, Tercet was cheaper than both in `fan_in`, level with s2n-quic-dc in `bulk`, and behind it in polling latency and behind both in `pipelined`, where they do no dispatch. |
-| [regression-cases](measurements/regression-cases.md) | No case shows a clear regression. One case of the build cluster had to be adapted to its two copies, and `known/stalled-gifts` failed in four of six runs of 0.4.0 on reserved cores, and in one of two of 0.3.0. |
+| [regression-cases](measurements/regression-cases.md) | On the final code, 5fc6d769, all 209 cases held, two of them only after a failure of the harness, and so did `known/standing-queue`. One case of the build cluster had to be adapted to its two copies. `known/stalled-gifts` (K23) still fails at times: in three of eight further runs, beside two of eight of 0.3.0. |
 | [release-0-2](measurements/release-0-2.md) | The manual's figures until 0.4.0. On a fleet at peak, a job took 9.6 ms at the median, against 22 on gRPC and 8.1 on plain sockets. |
 | [shared-cores](measurements/shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
 | [tenfold](measurements/tenfold.md) | All 64,301 processes start, and no base job fails at 500,000 calls/s, a fifth of the workload's rate. The stampede of 50,000 fails: 26% succeeded on 1.15 cores, and 46% on 2.6, where calls stalled in the host's queue. |

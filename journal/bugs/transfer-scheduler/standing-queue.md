@@ -49,7 +49,8 @@ every variant had a p99 of 73 to 112 ms, the chosen one 80. The final code had a
 at a load average of about 1,000.
 
 That threshold is now 8 ms. With 4 ms, seed 14 of `stampede_fills_the_link_without_a_collapse` dropped 2.0%, against a limit of 2% and 1.81% before
-this fix; with 8 ms it drops 1.78%. The seed chose the value, so it is no independent evidence. The table above was measured with 4 ms and not repeated.
+this fix; with 8 ms it drops 1.78%. The seed chose the value, so it is no independent evidence. The table above was measured with 4 ms.
+With 8 ms, three runs on real processes had a p99 of 8, 10 and 12 ms, beside 37, 48 and 39 for release 0.3 ([runs](../../measurements/regression-cases.md)).
 
 **Cost.** Short grants take more CPU time, and so do small ones where paced ones were used: below 160 Mbit/s with four busy partitions, and 640 with 16.
 
