@@ -213,6 +213,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [quic-peers](measurements/quic-peers.md) | quinn 0.11 and s2n-quic-dc 0.91 run all six call and transfer scenarios of `tercet-bench`. In first runs on a shared machine, Tercet was cheaper than both in `fan_in`, level with s2n-quic-dc in `bulk`, and behind it in polling latency and behind both in `pipelined`, where they do no dispatch. |
 | [regression-cases](measurements/regression-cases.md) | On the final code, 5fc6d769, all 209 cases held, two of them only after a failure of the harness, and so did `known/standing-queue`. One case of the build cluster had to be adapted to its two copies. `known/stalled-gifts` (K23) still fails at times: in three of eight further runs, beside two of eight of 0.3.0. |
 | [release-0-2](measurements/release-0-2.md) | The manual's figures until 0.4.0. On a fleet at peak, a job took 9.6 ms at the median, against 22 on gRPC and 8.1 on plain sockets. |
+| [release-0-4](measurements/release-0-4.md) | On a fleet, a job's p99 is level with that of plain sockets and a third of gRPC's, at peak and with real bytes. Long transfers and stampedes are slower than on plain sockets, and on one machine `peak` is 5 to 13% worse than with 0.3.0. Most targets for CPU time are missed. |
 | [shared-cores](measurements/shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
 | [tenfold](measurements/tenfold.md) | All 64,301 processes start, and no base job fails at 500,000 calls/s, a fifth of the workload's rate. The stampede of 50,000 fails: 26% succeeded on 1.15 cores, and 46% on 2.6, where calls stalled in the host's queue. |
 | [time-of-a-wide-job](measurements/time-of-a-wide-job.md) | With open sessions, the giver and then the recipient's one thread work in series, and the recipient has four fifths of the time. It almost never waits for a host. Without sessions, X25519 has 56% of the recipient's time. |

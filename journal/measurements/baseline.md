@@ -3,7 +3,7 @@
 **Conclusion.** Figures of earlier versions on one machine.
 
 The baseline, c20b736, is the first commit at which the library ran the benchmarks, before any profiling. All
-figures are from the machine of [performance.md](../../docs/performance.md), with the host on one core unless stated.
+figures are from the machine of [release-0-2](release-0-2.md#one-host), with the host on one core unless stated.
 
 ## First figures
 
