@@ -16,8 +16,8 @@ A figure is the median of three runs unless noted. "Unproven" means that the run
 | `gigabytes`, its limits on a fleet | Latencies, slowdown, and every artifact | No system meets the latencies. Up to 0.8% of Tercet's artifacts are unfinished. | Missed | The hypervisor withholds a fifth of the time, and long transfers [wait for admission](#the-fleet) (K346). |
 | `gigabytes`, past capacity | 95% of plain TCP's bytes | Not run | Unproven | |
 | `gigabytes`, its limits on one machine | Slowdown p99 5; interactive 3 | 7.6; 6.8. The other limits hold. | Missed | One wait in a full queue in each round trip exceeds the limit, and a shard's rate follows its slower peers ([few-transfers](../decisions/streams/few-transfers.md#what-stands-in-the-way), K125). Plain sockets have 12 and 16. |
-| `stampede-download`, last transfer | 1.5x plain TCP | 2.6x (2.1–3.0) on one machine. One run of three meets every limit. | Missed | The shard's core is full. A download takes 1.7 times the CPU time, no function has 1%, and waiting workers cost datagrams ([profile](cost-of-a-stampede.md#the-stampede), K185). |
-| Its median transfer | 60% of the last | 59% (56–67) | Met | |
+| `stampede-download`, last transfer | 1.5x plain TCP | 2.6x (2.1–3.0) on one machine, where one run of three meets every limit. One run on a fleet has 1.1x, and 1.6x at p99. | Missed | The shard's core is full. A download takes 1.7 times the CPU time, no function has 1%, and waiting workers cost datagrams ([profile](cost-of-a-stampede.md#the-stampede), K185). |
+| Its median transfer | 60% of the last | 59% (56–67); 65% on the fleet | Met | |
 | With 100 KB on a fleet with an MTU of 1,500 | The same | Not run | Unproven | |
 | `distant` | Last transfer 19.5 s; 1% dropped; residents 55 ms | 22.0 and 21.8 s; 0.6%; 26 and 23 ms | Missed, one limit of three | A correct queue depth allows bursts of only 0.4 ms, and a late node makes up for at most 2 ms ([link-rate](../decisions/streams/link-rate.md), [runs](cost-of-a-stampede.md#other-missed-rows), K185). The last runs were not traced. |
 | `toolchain` on a fleet | 5,000 workers, 1.5 copies on a machine's link | 1.11 copies, in one run with 20 MB at 10 Mbit/s | Met | |
@@ -105,9 +105,19 @@ The 111 calls of the second run are not in its history as refused or unknown. Th
 Earlier fleets had a drain of 40 s and quieter machines, and the first had no such failure. Nodes have since begun to [schedule a few transfers once calls are delayed](../decisions/streams/few-transfers.md), and a
 withheld core delays calls too. That is a guess: no run had that rule switched off.
 
+`stampede-download.toml` ran once on the same machines, with seed 64 and no limit on the links' rate. Every transfer succeeded. Tercet misses only the limit of 100 ms for first results.
+
+| | Tercet | Plain sockets |
+|---|---|---|
+| Half; 99%; the last transfer, s | 49; 75; 75 | 36; 48; 68 |
+| First result p99; residents' p99, ms | 721; 57 | 1,688; 2,015 |
+| The shard's growth, MiB; its connections | 84; 227 | 1,799; 5,201 |
+
+The growth was 347 MiB before [chunks were bounded](../bugs/transfer-scheduler/held-chunks.md).
+
 ## Where the time goes on the fleet
 
-Each is the run with the median p99.
+Of three runs, this is the one with the median p99.
 
 ### `peak`, seed 4502
 
@@ -350,6 +360,95 @@ Limit of job until ready, p99: 41 ms for 2 round trips of 20.5 ms (unloaded p99)
 |  |  |  |  | scheduler | machine 1 | 37.5% | 23.4% | 6.9% | 6.4% | 79.5% |
 | job | network | 1 | 197 | worker | machine 55 | 100.0% | 1.2% | 74.6% | 68.7% | 5.3% |
 |  |  |  |  | shard | machine 7 | 100.0% | 2.7% | 12.9% | 25.5% | 57.7% |
+
+### `stampede-download`, seed 64
+
+The shard's process is never idle, and has its core for 64% of the time. A download waits for its turn for all but 0.1 s.
+
+#### Time and limit (ms)
+
+| subject | took | limit | ratio |
+| --- | --: | --: | --: |
+| job until ready, p50 | 451 | 7.42 | 60.7 |
+| job until ready, p99 | 721 | 39.9 | 18.1 |
+| whole stampede | 76546 | 12077 | 6.34 |
+
+Limit of job until ready, p50: 7.42 ms for 2 round trips of 3.71 ms (unloaded p50).
+
+Limit of job until ready, p99: 39.9 ms for 2 round trips of 20 ms (unloaded p99).
+
+Limit of whole stampede: the greatest of 12077 ms for 20000 MB on the shard's cores (1), at plain TCP's 1.66 GB/s a core; 1011 ms for the last assignment at 1000 ms, then 3 round trips of 3.71 ms (unloaded p50).
+
+#### Finished, from the stampede's start (ms)
+
+| step | half | 90% | last |
+| --- | --: | --: | --: |
+| lateness | 504 | 909 | 1008 |
+| preparation | 504 | 909 | 1008 |
+| delivery_and_reply | 524 | 926 | 1081 |
+| worker | 524 | 926 | 1081 |
+| handshake | 967 | 1573 | 1737 |
+| fence | 967 | 1573 | 1737 |
+| admission | 967 | 1573 | 1737 |
+| network | 967 | 1573 | 1786 |
+| host_queue | 967 | 1573 | 1786 |
+| handler | 967 | 1573 | 1786 |
+| download | 49283 | 72352 | 76546 |
+| whole job | 49283 | 72352 | 76546 |
+
+#### Phases (ms)
+
+| subject | phase | p50 | p99 | mean | mean of slowest 1% |
+| --- | --- | --: | --: | --: | --: |
+| job | total | 451 | 721 | 411 | 745 |
+| job | lateness | 1.18 | 23 | 3.2 | 4.1 |
+| job | preparation | 0.013 | 0.316 | 0.0507 | 0.023 |
+| job | delivery_and_reply | 10.5 | 50.2 | 13.4 | 41.1 |
+| job | worker | 0.188 | 3.1 | 0.351 | 1.49 |
+| job | handshake | 434 | 696 | 393 | 694 |
+| job | fence | 0 | 0 | 0.00652 | 0 |
+| job | admission | 0 | 0 | 0.0772 | 0 |
+| job | network | 0 | 12 | 0.501 | 3.54 |
+| job | host_queue | 0.752 | 7.55 | 1.14 | 1.22 |
+| job | handler | 0.004 | 4.42 | 0.139 | 0.00698 |
+| download | total | 48234 | 74449 | 46005 | 74435 |
+| download | lateness | 0.001 | 0.003 | 0.00159 | 0.00106 |
+| download | admission | 48234 | 74449 | 45871 | 74249 |
+| download | host_queue | 5.89 | 21.2 | 6.59 | 4.2 |
+| download | source | 34.3 | 82.9 | 35.6 | 20.5 |
+| download | reader | 4.67 | 30 | 6.27 | 12.3 |
+| download | transfer | 71.7 | 240 | 81 | 149 |
+
+#### Share of time, 2.0 to 74.4 s
+
+| group | cores used | computing | kernel | disk | waiting for a core | hypervisor | idle | busiest |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| schedulers | 0.218 of 30 | 0.4% | 0.3% | - | 1.2% | 1.1% | 97.0% | machine 3, 94.0% idle |
+| shards | 1.92 of 409 | 0.3% | 0.2% | - | 0.3% | 0.6% | 98.7% | machine 4, 93.7% idle |
+| workers | 6.18 of 6000 | 0.1% | 0.0% | - | 0.2% | 0.1% | 99.6% | machine 106, 97.9% idle |
+| stampeded shard-6430 | 0.642 of 1 | 31.5% | 32.7% | - | 20.5% | 15.4% | 0.0% | - |
+| machines of schedulers | 0.721 of 8 | 2.2% | 6.8% | 0.0% | 7.5% | 12.5% | 78.5% | machine 3, 61.7% idle |
+| machines of shards | 7.45 of 124 | 1.2% | 4.8% | 0.0% | 2.7% | 7.8% | 86.2% | machine 19, 78.1% idle |
+| machines of workers | 19.9 of 152 | 3.0% | 10.0% | 0.0% | 9.0% | 13.8% | 73.1% | machine 106, 21.7% idle |
+| machines of stampeded shard-6430 | 1.69 of 4 | 11.4% | 30.8% | 0.0% | 31.7% | 18.1% | 39.7% | - |
+
+#### Link use, 2.0 to 74.4 s
+
+| group | links | Mbit/s | sent, mean | sent, busiest | received, mean | received, busiest |
+| --- | --: | --: | --: | --: | --: | --: |
+| machines of schedulers | 4 | - | 0.668 Mbit/s | machine 3, 0.909 Mbit/s | 0.621 Mbit/s | machine 3, 0.86 Mbit/s |
+| machines of shards | 31 | - | 23.8 Mbit/s | machine 10, 194 Mbit/s | 19.4 Mbit/s | machine 10, 232 Mbit/s |
+| machines of stampeded shard-6430 | 1 | - | 2061 Mbit/s | - | 7.97 Mbit/s | - |
+| machines of workers | 76 | - | 8.12 Mbit/s | machine 106, 230 Mbit/s | 36.8 Mbit/s | machine 78, 212 Mbit/s |
+
+#### The slowest 1%, by the phase that most exceeded its median
+
+| subject | phase | count | its p50 ms | role | where | of these | of all | waiting for a core | hypervisor | idle |
+| --- | --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| job | handshake | 50 | 695 | worker | machine 110 | 30.0% | 1.2% | 22.5% | 36.7% | 49.5% |
+|  |  |  |  | shard | machine 35 | 100.0% | 100.0% | 31.7% | 18.1% | 39.7% |
+| download | admission | 50 | 74304 | worker | machine 52 | 14.0% | 1.3% | 26.1% | 43.6% | 41.1% |
+|  |  |  |  | shard | machine 35 | 100.0% | 100.0% | 31.7% | 18.1% | 39.7% |
 
 ## One machine
 
