@@ -215,7 +215,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [release-0-2](measurements/release-0-2.md) | The manual's figures until 0.4.0. On a fleet at peak, a job took 9.6 ms at the median, against 22 on gRPC and 8.1 on plain sockets. |
 | [release-0-4](measurements/release-0-4.md) | On a fleet, a job's p99 is level with that of plain sockets and a third of gRPC's, at peak and with real bytes. Long transfers and stampedes are slower than on plain sockets, and on one machine `peak` is 5 to 13% worse than with 0.3.0. Most targets for CPU time are missed. |
 | [shared-cores](measurements/shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
-| [tenfold](measurements/tenfold.md) | All 64,301 processes start, and no base job fails at 500,000 calls/s, a fifth of the workload's rate. The stampede of 50,000 fails: 26% succeeded on 1.15 cores, and 46% on 2.6, where calls stalled in the host's queue. |
+| [tenfold](measurements/tenfold.md) | All 64,301 processes start, and no base job fails at 500,000 calls/s, a fifth of the workload's rate. The stampede of 50,000 fails: after two fixes 83.5% succeed, and the rest probably wait in the network's queue to the host. |
 | [time-of-a-wide-job](measurements/time-of-a-wide-job.md) | With open sessions, the giver and then the recipient's one thread work in series, and the recipient has four fifths of the time. It almost never waits for a host. Without sessions, X25519 has 56% of the recipient's time. |
 | [time-of-the-main-job](measurements/time-of-the-main-job.md) | At the brief's rates a fleet mostly waits: the median job takes 1.7 times two round trips, and the tail belongs to machines whose cores the hypervisor withholds. In a stampede of downloads the shard's core is full, and a job waits for its turn. |
 | [write-through-and-pacing](measurements/write-through-and-pacing.md) | A full link of 1 Gbit/s takes 3.0 CPU seconds a gigabyte instead of 7.8, and one stream reaches 81% of its control instead of 63%. A stampede of downloads, short streams and the tail of `gigabytes.toml` still miss their targets. |

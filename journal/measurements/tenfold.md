@@ -1,6 +1,6 @@
 # Ten times the grid, on a fleet
 
-**Conclusion.** All 64,301 processes start, and no base job fails at 500,000 calls/s, a fifth of the workload's rate. The stampede of 50,000 fails: 26% succeeded on 1.15 cores, and 46% on 2.6, where calls stalled in the host's queue.
+**Conclusion.** All 64,301 processes start, and no base job fails at 500,000 calls/s, a fifth of the workload's rate. The stampede of 50,000 fails: after two fixes 83.5% succeed, and the rest probably wait in the network's queue to the host.
 
 ## Question
 
@@ -56,3 +56,30 @@ whose tunnels were reported as unresponsive at its end. So it gives no ratio, an
 **The bottleneck of the stampede has moved.** Only 2,585 handoffs failed, but 24,053 calls timed out, as did residents' calls. The p99 of the host's queue was 11.8 s, and that of a handler, which takes 10 µs, 524 ms.
 The first run had 5.5 s and 1.9 s. All calls reach one object from eight threads that often lack a core, so its lock may form a convoy, and blocked drivers then start no calls. That is a guess (K315).
 On one machine, 11,000 workers in 0.3 s on eight free cores all succeeded, with a p99 of 2 ms in the host's queue.
+
+## Third run: without false replacements of drivers
+
+The guess was half right: the watchdog counted drivers that only waited as blocked. This run had [that fix](../bugs/driver-starvation/replaced-busy-drivers.md) on top of 9b9e1c2f, seed 4301,
+and the sizes and rates of the second, on other machines.
+
+| | Tercet | Plain sockets | Limit |
+|---|---|---|---|
+| Base job p50; p99, ms | 8.0; 94 | 5.8; infinite | 4.5; 23 |
+| Its handshake, p50; p99 | 4.1; 73 | | |
+| Failed base jobs, of 69,652 | 0 | 6,052 | |
+| Stampede: failed, of 50,000 | 8,264 | 0 | |
+| Half; 90%; the last handshake, s | 1.9; 3.7; 10.5 | Whole jobs: 0.85; 2.4; 4.3 | 1.0 |
+| Half; 90%; the last start of a handler, s | 2.2; 7.5; 16.0 | | |
+| Failed calls of residents, of 40,000 | 12,268 | 0 | |
+
+| Machines, share of their time | Computing | Kernel | Hypervisor | Idle |
+|---|---|---|---|---|
+| Schedulers | 6% | 13% | 3% | 78% |
+| Shards | 6% | 14% | 9% | 71% |
+| Workers | 4% | 12% | 7% | 77% |
+| The stampeded shard, during the stampede | 24% | 39% | 2% | 35% |
+
+The base jobs meet their limit of 107 ms. Plain sockets again lost jobs, on two shard machines, so there is still no ratio, and no higher rate was tried.
+
+**What stands in the way.** A handler's p99 fell from 524 to 33 ms, but 8,214 calls still timed out while the shard was 40% idle. First calls stopped in all partitions at 3.1 s, when certificates passed
+the start window, and residents' calls then ran 6 to 15 s after they were sent. A lossless queue into a shard gives the same picture on one machine and in the simulator (K315). The fleet's queue itself was not measured.

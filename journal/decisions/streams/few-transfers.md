@@ -46,3 +46,8 @@ Scheduling all would have removed a regime, but each node starts at 100 Mbit/s, 
 - **Each minute, and each node's first long transfer, starts with a full queue.**
 
 The slowest artifacts were not traced after the change.
+
+## On a fleet
+
+**Question.** In three fleet runs of `gigabytes.toml` with this rule, the artifacts' slowdown at p99 was 88, 136 and 1,426, beside 48, 182 and 51 on plain sockets. Earlier fleets had
+1.1 to 1.3 times plain sockets'. Does a fleet's jitter start the schedule, and cost throughput? One machine has no such jitter.
