@@ -18,13 +18,13 @@ A figure is the median of three runs unless noted. "Unproven" means that the run
 | `gigabytes`, its limits on one machine | Slowdown p99 5; interactive 3 | 7.6; 6.8. The other limits hold. | Missed | One wait in a full queue in each round trip exceeds the limit, and a shard's rate follows its slower peers ([few-transfers](../decisions/streams/few-transfers.md#what-stands-in-the-way), K125). Plain sockets have 12 and 16. |
 | `stampede-download`, last transfer | 1.5x plain TCP | 2.6x (2.1–3.0) on one machine, where one run of three meets every limit. One run on a fleet has 1.1x, and 1.6x at p99. | Missed | The shard's core is full. A download takes 1.7 times the CPU time, no function has 1%, and waiting workers cost datagrams ([profile](cost-of-a-stampede.md#the-stampede), K185). |
 | Its median transfer | 60% of the last | 59% (56–67); 65% on the fleet | Met | |
-| With 100 KB on a fleet with an MTU of 1,500 | The same | Not run | Unproven | |
+| With 100 KB on a fleet with an MTU of 1,500 | The same | The last ends after 3.9 s, in one run; 13% of those on plain sockets never did. The median is at 73% of the last. | Met, but for the median | Not traced. The assignments alone take a quarter of that time. |
 | `distant` | Last transfer 19.5 s; 1% dropped; residents 55 ms | 22.0 and 21.8 s; 0.6%; 26 and 23 ms | Missed, one limit of three | A correct queue depth allows bursts of only 0.4 ms, and a late node makes up for at most 2 ms ([link-rate](../decisions/streams/link-rate.md), [runs](cost-of-a-stampede.md#other-missed-rows), K185). The last runs were not traced. |
 | `toolchain` on a fleet | 5,000 workers, 1.5 copies on a machine's link | 1.11 copies, in one run with 20 MB at 10 Mbit/s | Met | |
 | `toolchain`, its limits | Copy ratio p50 1.25, p99 1.4 | 1.56, 1.70 in one run. `toolchain-faults` passes. | Missed | Pieces of 128 KiB travel in grants of 9 KB, so 192 recipients fill 32 cores ([blob-cases](blob-cases.md#what-stands-in-the-way), K330). |
 | `deploy` in both modes, `crash` | No failure; 1,100 ms with downtime | All pass, and 1,040 ms, in single runs on [two](fleet-with-deployments.md) [fleets](fleet-with-bytes.md) | Met | |
 | `tenfold` on a fleet | Job p99 1.15x plain sockets | 94 ms at 500,000 calls/s, in one run; no higher rate was tried. Plain sockets failed 9% of their jobs, so there is no ratio. | Unproven | The tunnels of the control's shard machines ([tenfold](tenfold.md)) |
-| `tenfold`, its limits | No failure | 83% of the fleet's stampede succeed. On one machine, 0.07% of calls fail. | Missed | Probably [a long network queue](../bugs/driver-starvation/stampede-behind-a-network-queue.md) (K315). One machine is [saturated](#ten-times-the-grid) (K345). |
+| `tenfold`, its limits | No failure | 83.5% of the fleet's stampede succeed. On one machine, 0.07% of calls fail. | Missed | Probably [a long network queue](../bugs/driver-starvation/stampede-behind-a-network-queue.md) (K315). One machine is [saturated](#ten-times-the-grid) (K345). |
 | `peak`, one machine, known pairs | 2x, 2x and 1.2x plain sockets' p50, p99 and cores | 2.2x, 1.8x, 1.36x in [one run](write-through-and-pacing.md#where-the-time-goes) | Missed, but for the p99 | A flat profile, and every wake-up runs in a cold process ([cache misses](../decisions/scheduling/cache-misses-of-a-wide-job.md#what-stands-in-the-way)) |
 | Without known pairs | A fifth below 0.3.0 | 11%, 13% and 5% above it | Missed | Handshakes are half of the median job, and 29 of the 30 slowest ([below](#peak)). The rise was not traced; this release's grid also records phases. |
 | `peak` on a fleet, `stampede`, `wide`, `faults`, `leak` | No worse | `stampede` and `faults` pass. `wide` (34 ms) and `leak` (44 ms) miss their job p99. | Unproven | Release 0.3.0 did not run beside them. |
@@ -114,6 +114,14 @@ withheld core delays calls too. That is a guess: no run had that rule switched o
 | The shard's growth, MiB; its connections | 84; 227 | 1,799; 5,201 |
 
 The growth was 347 MiB before [chunks were bounded](../bugs/transfer-scheduler/held-chunks.md).
+
+With 100 KB and an MTU of 1,500, each system ran once on another 112 machines, with seed 4701. Tercet again misses only the limit for first results.
+
+| | Tercet | gRPC | Plain sockets |
+|---|---|---|---|
+| Half; the last transfer, s | 2.9; 3.9 | 13.2; 16.3 | 15.2; 631 fail or do not end |
+| First result p99; residents' p99, ms | 369; 31 | 9,437; 8,651 | 7,995; 13,238 |
+| The shard's growth, MiB; its connections | 37; 31 | 579; 5,056 | 506; 6,675 |
 
 ## Where the time goes on the fleet
 
