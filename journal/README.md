@@ -207,11 +207,11 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [gigabytes-tail](measurements/gigabytes-tail.md) | Up to four transfers are left to TCP, and they overflow the links' queues, which drop about 3% of all packets. Pacing even a single transfer cuts the slowdown's p99 to a half or less, but still misses the limits and costs 40 to 90% more CPU time. Only `link_mbit_per_s` turns that on (K125). |
 | [job-roofline](measurements/job-roofline.md) | A job needs one and a half round trips and four wake-ups. |
 | [known-causes](measurements/known-causes.md) | Stampedes no longer starve calls or drop a giver's replies, but a byte and a short stream still cost 2.3 to 2.6 times what they do on plain TCP, and a paced link now costs more CPU time and handoff latency than in 0.3.0. |
-| [outages-with-persistence](measurements/outages-with-persistence.md) | On 500 machines, with persistent objects and a blob, no guarantee was violated in 62 million calls and 267,000 gifts. Three limits were missed, because each fault came 1.8 s before its declared time. |
+| [outages-with-persistence](measurements/outages-with-persistence.md) | On 500 machines, with persistent objects and a blob, no guarantee was violated in 62 million calls and 267,000 gifts. Three limits were missed, probably because each fault came 1.8 s before its declared time. |
 | [pools-groups-and-connections](measurements/pools-groups-and-connections.md) | Four streams of one session reach 89% of AES-GCM on TCP, from 23%. A giver with 32 gifts a job doubles its rate on four cores, and a job with 4,000 references takes a quarter less. A stampede of downloads, a paced link, one stream and short downloads are unchanged. |
 | [proof-of-version-0-4](measurements/proof-of-version-0-4.md) | At 5fc6d769, 3 of 1,000,000 protocol seeds fail, and their traces show no wrong answer: each check is stricter than the guarantees (K372). All 276 checks of the mutation script detect their mutation. Thirteen fuzz targets found nothing in ten minutes each. Earlier seeds found two defects that stay open, K370 and K371. After 5fc6d769, `tercet-proto` did not change up to this entry, and `tercet-sim` gained one cluster test. |
 | [quic-peers](measurements/quic-peers.md) | quinn 0.11 and s2n-quic-dc 0.91 run all six call and transfer scenarios of `tercet-bench`. In first runs on a shared machine, Tercet was cheaper than both in `fan_in`, level with s2n-quic-dc in `bulk`, and behind it in polling latency and behind both in `pipelined`, where they do no dispatch. |
-| [regression-cases](measurements/regression-cases.md) | On the final code, 5fc6d769, all 209 cases held, two of them only after a failure of the harness, and so did `known/standing-queue`. One case of the build cluster had to be adapted to its two copies. `known/stalled-gifts` (K23) still fails at times: in three of eight further runs, beside two of eight of 0.3.0. |
+| [regression-cases](measurements/regression-cases.md) | On the final code, 5fc6d769, all 209 cases held, two of them only after a failure of the harness, and so did `known/standing-queue`, whose fix was removed afterwards (K296). One case of the build cluster had to be adapted to its two copies. `known/stalled-gifts` (K23) still fails at times: in three of eight further runs, beside two of eight of 0.3.0. |
 | [release-0-2](measurements/release-0-2.md) | The manual's figures until 0.4.0. On a fleet at peak, a job took 9.6 ms at the median, against 22 on gRPC and 8.1 on plain sockets. |
 | [release-0-4](measurements/release-0-4.md) | On a fleet, a job's p99 is level with that of plain sockets and a third of gRPC's, at peak and with real bytes. Long transfers and stampedes are slower than on plain sockets, and on one machine `peak` is 5 to 13% worse than with 0.3.0. Most targets for CPU time are missed. |
 | [shared-cores](measurements/shared-cores.md) | A call costs several times more when thousands of processes share the cores. |

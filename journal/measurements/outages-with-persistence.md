@@ -1,6 +1,6 @@
 # Outages on the largest fleet
 
-**Conclusion.** On 500 machines, with persistent objects and a blob, no guarantee was violated in 62 million calls and 267,000 gifts. Three limits were missed, because each fault came 1.8 s before its declared time.
+**Conclusion.** On 500 machines, with persistent objects and a blob, no guarantee was violated in 62 million calls and 267,000 gifts. Three limits were missed, probably because each fault came 1.8 s before its declared time.
 
 ## Question
 

@@ -1,6 +1,6 @@
 # The regression cases of earlier releases, on 0.4.0
 
-**Conclusion.** On the final code, 5fc6d769, all 209 cases held, two of them only after a failure of the harness, and so did `known/standing-queue`. One case of the build cluster had to be adapted to its two copies.
+**Conclusion.** On the final code, 5fc6d769, all 209 cases held, two of them only after a failure of the harness, and so did `known/standing-queue`, whose [fix was removed afterwards](../bugs/transfer-scheduler/standing-queue.md#the-fix-overflowed-shorter-queues) (K296). One case of the build cluster had to be adapted to its two copies.
 `known/stalled-gifts` (K23) still fails at times: in three of eight further runs, beside two of eight of 0.3.0.
 
 The cases are directed reproductions of bugs that earlier releases fixed, on real processes. They are kept outside the project, and use only its public API and commands. All of them built unchanged.

@@ -6,6 +6,9 @@
 Seeds are new, and controls alternate with Tercet unless noted. [The manual](../../docs/performance.md) has the medians and the method. Its rows for 50,000 workers on one core, returning workers and a giver's
 cores were not repeated, and are from [known-causes](known-causes.md) and [pools-groups-and-connections](pools-groups-and-connections.md).
 
+The runs at 00af54a5 and 5fc6d769 include [a fix that was then removed](../bugs/transfer-scheduler/standing-queue.md#the-fix-overflowed-shorter-queues). It changed only the grants of nodes with
+several busy partitions at rates below 640 Mbit/s. All fleets but one had an MTU of 60,000, and the fleet's stampedes of downloads also ran at 00af54a5.
+
 ## Targets
 
 A figure is the median of three runs unless noted. "Unproven" means that the run that would decide it was not made.
@@ -103,7 +106,7 @@ The 111 calls of the second run are not in its history as refused or unknown. Th
 
 **Tercet moves 79 to 91% of plain sockets' bytes here (K346).** Its failed artifacts had not ended after the shortened drain of 20 s. The slowest wait for admission, while the busiest link is 29% used.
 Earlier fleets had a drain of 40 s and quieter machines, and the first had no such failure. Nodes have since begun to [schedule a few transfers once calls are delayed](../decisions/streams/few-transfers.md), and a
-withheld core delays calls too. That is a guess: no run had that rule switched off.
+withheld core delays calls too. On another fleet, [that rule cost 6 to 14% of the bytes](../decisions/streams/few-transfers.md#on-a-fleet), and most of the tail remained without it.
 
 `stampede-download.toml` ran once on the same machines, with seed 64 and no limit on the links' rate. Every transfer succeeded. Tercet misses only the limit of 100 ms for first results.
 

@@ -19,7 +19,7 @@ A smaller limit on bytes in flight and a higher penalty for loss did not help. A
 
 **Tests.** Seed 14 is in `stampede_fills_the_link_without_a_collapse`, and CI runs `tercet-sim run 60 --first-seed 100 --cluster stampede`.
 
-## Many partitions made the rate oscillate (K296, fixed)
+## Many partitions made the rate oscillate (K296, open)
 
 **Symptom.** On real processes (16 threads, 200 workers, 100 Mbit/s, a queue of 100 ms), the light client's p99 was 52 to 106 ms against a limit of 50. Release 0.3 had 37, 48 and 51 ms.
 With one thread or four it was 17.
@@ -31,7 +31,7 @@ With one thread or four it was 17.
 2. New in 0.4: a swing above 16.4 MB/s made the queue count as deep enough for paced grants. Sixteen of 32 KiB raised the lag to 28 to 145 ms, the queue overflowed, and the
    node stayed in the fallback.
 
-**Fix.** The node counts the partitions with queued flows. A grant has three datagrams instead of eight if the others' reservations would outlast 4 ms, and paced grants need 5 MB/s
+**Fix, [since removed](#the-fix-overflowed-shorter-queues).** The node counts the partitions with queued flows. A grant has three datagrams instead of eight if the others' reservations would outlast 4 ms, and paced grants need 5 MB/s
 for each partition. Nothing changes for one partition.
 
 | Real processes, 3 to 5 rounds each, two runs at a time on eight cores | p50, ms | p99, ms |
@@ -74,7 +74,7 @@ A partition at the node's limit on bytes in flight has no deadline. Once other p
 missed timer: 1,125 times in three rounds. Ignoring deadlines before the partition's previous run left 4. But `varying_delay_fails_no_gift_on_a_full_link` then got 7.3 Mbit/s
 instead of at least 8, and its mean over many seeds was not measured, so the change stayed out.
 
-## Open: occasional overflows (K352)
+## The fix overflowed shorter queues
 
 After the fix, `workloads/stampede-link.toml` missed its limit of 2% dropped packets in one run of CI. The table has single runs on eight cores each, three or four at a time.
 
@@ -87,8 +87,10 @@ After the fix, `workloads/stampede-link.toml` missed its limit of 2% dropped pac
 | Only 5 MB/s for each partition | 11 | 1 | 0 | 1.4% |
 | Neither half: the fix reverted or switched off, or 0cace30c | 27 | 2 | 0 | 1.7% |
 
-So the tail exists without short grants, and they make it longer: 6 of 64 runs exceed the limit with them, and none of 38 without. The mechanism was not traced.
-They stay, since without them a light client's p99 is 84 ms instead of 8 to 12 in every such stampede behind a long queue.
+So 6 of 64 runs exceed the limit with short grants, and none of 38 without. The mechanism was not traced.
 
-The workload keeps its limit, but CI now checks only that its transfers succeed and its history is valid. That is a weaker check. The simulator's stampedes have the same
-limit of 2%, but do not show this tail.
+Commit 9a828d81 kept the fix, and stopped checking that limit in CI. A reviewer objected: the check had found a real regression, and the simulator's stampedes do not replace it.
+So the check is back, and the fix of 3104d265 and 1563ee38 is removed. Its other half gained nothing alone. K296 is open again, with its simulated test as an expected failure.
+
+**What stands in the way.** Short grants give a light client a p99 of 8 to 12 ms instead of 52 to 106 behind a queue of 100 ms, but sometimes overflow one of 20 ms. One reservation
+for the whole node, in place of one for each partition, would remove the lag without them. It was not built.

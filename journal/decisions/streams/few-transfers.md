@@ -51,3 +51,17 @@ The slowest artifacts were not traced after the change.
 
 **Question.** In three fleet runs of `gigabytes.toml` with this rule, the artifacts' slowdown at p99 was 88, 136 and 1,426, beside 48, 182 and 51 on plain sockets. Earlier fleets had
 1.1 to 1.3 times plain sockets'. Does a fleet's jitter start the schedule, and cost throughput? One machine has no such jitter.
+
+These runs alternated on 112 machines with 4 Gbit/s each, whose hypervisor withheld 20 to 24% of the shards' time. Each was scored for 30 s and drained for 15, with the seeds 4801 and 4802.
+
+| | With the rule | Without 5712b35c |
+|---|---|---|
+| MiB/s | 3,377; 3,636 | 3,918; 3,850 |
+| Slowdown p50 | 4.1; 3.8 | 3.3; 3.4 |
+| Slowdown p99 | 191; 973 | 71; 721 |
+| Unfinished artifacts, of 13,400 | 28; 74 | 4; 54 |
+| Job p99, ms | 188; 197 | 143; 541 |
+| Call p99, ms | 124; 106 | 93; 283 |
+
+It does: the rule costs 14% and 6% of the bytes there. Most of the long tail remains without it (K346). It stays, because where links and not withheld cores are the limit it halves the tail
+of calls and artifacts. The choice rests on two pairs of runs. A delay that the node's own pauses explain should not start the schedule; that was not tried.

@@ -4,7 +4,6 @@
 //! grants credit for them. The rate therefore covers both paths, and a queued transfer has no backlog that needs a
 //! connection. Small messages, acknowledgements and handshakes bypass it.
 
-mod active_partitions;
 mod age_share;
 mod base_delay;
 mod call_delay;

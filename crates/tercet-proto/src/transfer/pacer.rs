@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use super::Direction;
-use super::active_partitions::ActivePartitions;
 use super::base_delay::RecentDelays;
 use super::contention::Contention;
 use super::exemption::{EXEMPTION_AGE, EXEMPTION_INTERVAL, MAX_EXEMPTION_BURST};
 use super::paced_grants::{MAX_PACED_GRANT_BYTES, PacedGrant, PacedGrants};
 use super::pacing_gate::PacingGate;
-use super::rate::{MAX_QUEUE_DEPTH, MIN_ROUND_DURATION, Observations, RateController};
+use super::rate::{MAX_QUEUE_DEPTH, Observations, RateController};
 use crate::Time;
 use crate::config::{KIB, MIB};
 use crate::timers::RateLimiter;
@@ -22,9 +21,9 @@ const MAX_BURST: Duration = Duration::from_millis(2);
 const MAX_DEBT: Duration = Duration::from_millis(20);
 /// A grant leaves as one burst, so it is small unless that would cost too much CPU time at the link's rate.
 const GRANT_DURATION: Duration = Duration::from_micros(200);
-/// On a slow link, a grant fills this many datagrams of the base size, or fewer if the link's queue is short or many partitions share it.
+/// On a slow link, a grant fills this many datagrams of the base size, or fewer if the link's queue is short.
 const MIN_GRANT_DATAGRAMS: usize = 8;
-const SHORT_GRANT_DATAGRAMS: usize = 3;
+const SHORT_QUEUE_DATAGRAMS: usize = 3;
 const DATAGRAM_DATA_BYTES: usize = 1160;
 const MAX_GRANT_BYTES: usize = MIB;
 /// Bytes that stay in flight for this long, plus two round trips, wait for their peer and not for this node.
@@ -59,7 +58,6 @@ pub(super) struct Pacer {
     pub paced_grants: PacedGrants,
     pub pacing_gate: PacingGate,
     pub contention: Contention,
-    pub active_partitions: ActivePartitions,
     pub recent_delays: RecentDelays,
     congested_since: Time,
     congested_until: Time,
@@ -187,7 +185,7 @@ impl Pacer {
         self.controller.observations.merge(observations);
         self.controller.update_rate(now);
         if now < self.contention.find_end().max(self.congested_until) {
-            self.pacing_gate.update(now, &self.controller, self.active_partitions.count_partitions(now));
+            self.pacing_gate.update(now, &self.controller);
         }
         let duration = self.compute_duration(byte_count.unsigned_abs());
         self.spare_time = self.spare_time.min(self.find_horizon());
@@ -267,11 +265,7 @@ impl Pacer {
     /// Each partition has at most one reservation, so they take turns.
     pub fn reserve_grant(&mut self, now: Time) -> Reservation {
         let is_queue_short = self.controller.queue_depth < MAX_QUEUE_DEPTH;
-        // The other partitions' reservations delay a new rate. If they outlast two rounds, the controller oscillates.
-        let reserved_datagrams = (self.active_partitions.count_partitions(now) - 1) * MIN_GRANT_DATAGRAMS;
-        let is_lag_long = reserved_datagrams * DATAGRAM_DATA_BYTES > self.count_bytes(2 * MIN_ROUND_DURATION);
-        let min_bytes = DATAGRAM_DATA_BYTES
-            * if is_queue_short || is_lag_long { SHORT_GRANT_DATAGRAMS } else { MIN_GRANT_DATAGRAMS };
+        let min_bytes = DATAGRAM_DATA_BYTES * if is_queue_short { SHORT_QUEUE_DATAGRAMS } else { MIN_GRANT_DATAGRAMS };
         self.reserve_bytes(now, self.count_bytes(GRANT_DURATION).clamp(min_bytes, MAX_GRANT_BYTES))
     }
 

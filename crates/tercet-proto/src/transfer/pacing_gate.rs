@@ -8,7 +8,7 @@ use super::paced_grants::MIN_GRANT_BYTES;
 use super::rate::RateController;
 use crate::Time;
 
-/// In bytes per second for each partition. At a lower rate, the smallest paced grant would outlast many rounds of the controller.
+/// In bytes per second. On a slower link, the smallest paced grant would outlast many rounds of the controller.
 pub(super) const MIN_PACED_RATE: f64 = 5e6;
 /// The controller still searches for the link's rate until its estimate has not changed by this factor for `SETTLING_PERIOD`.
 const SEARCH_RATIO: f64 = 1.5;
@@ -36,8 +36,8 @@ pub(super) struct PacingGate {
 }
 
 impl PacingGate {
-    /// Call it while transfers need grants. `partition_count` partitions share the rate.
-    pub fn update(&mut self, now: Time, controller: &RateController, partition_count: usize) {
+    /// Call it while transfers need grants.
+    pub fn update(&mut self, now: Time, controller: &RateController) {
         let estimate = controller.get_estimate();
         if !(self.settled_estimate / SEARCH_RATIO..self.settled_estimate * SEARCH_RATIO).contains(&estimate) {
             (self.settled_estimate, self.closed_until) = (estimate, self.closed_until.max(now + SETTLING_PERIOD));
@@ -52,7 +52,7 @@ impl PacingGate {
         }
         self.is_open = self.is_queue_deep
             && now >= self.closed_until
-            && estimate >= MIN_PACED_RATE * partition_count as f64
+            && estimate >= MIN_PACED_RATE
             && !controller.fallback.is_active();
     }
 

@@ -10,7 +10,7 @@ use super::foreign_delay::ForeignDelay;
 use crate::Time;
 
 /// A round lasts a round trip, and at least a few ticks of the runtime's timer.
-pub(super) const MIN_ROUND_DURATION: Duration = Duration::from_millis(4);
+const MIN_ROUND_DURATION: Duration = Duration::from_millis(4);
 const UPDATES_PER_ROUND: u32 = 4;
 /// The gain would reach the target delay in this many rounds.
 const CORRECTION_ROUNDS: f64 = 2.5;

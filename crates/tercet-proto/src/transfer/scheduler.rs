@@ -626,9 +626,6 @@ impl TransferScheduler {
         self.detect_pause(now);
         let mut pacer = self.node.pacer.lock().unwrap_or_else(PoisonError::into_inner);
         pacer.add_observations(now, std::mem::take(&mut self.observations));
-        if !self.queue.is_empty() {
-            pacer.active_partitions.record_queued_flow(now, self.partition_index.into());
-        }
         if self.queue.len() > MAX_SHORT_QUEUE_LENGTH {
             pacer.record_backlog(now);
         }

@@ -768,28 +768,17 @@ fn allow_paced_grants_only_behind_a_deep_queue_and_without_stalls() {
             link.now = link.now + MILLISECOND;
             link.controller.observations.merge(create_observations(delay, 100e3, 66e3));
             link.controller.update_rate(link.now);
-            gate.update(link.now, &link.controller, 1);
+            gate.update(link.now, &link.controller);
         }
         link.run_second(Duration::ZERO);
         for now in [link.now, link.now + 200 * MILLISECOND] {
-            gate.update(now, &link.controller, 1);
+            gate.update(now, &link.controller);
         }
         gate.record_stall(link.now);
         assert_eq!(gate.is_open, expected, "depth_ms={depth_ms}");
         gate.record_stall(link.now + MILLISECOND);
-        gate.update(link.now + 20_000 * MILLISECOND, &link.controller, 1);
+        gate.update(link.now + 20_000 * MILLISECOND, &link.controller);
         assert!(!gate.is_open, "depth_ms={depth_ms}");
-    }
-}
-
-#[test]
-fn allow_paced_grants_only_if_each_partition_has_the_minimum_rate() {
-    let (controller, mut gate) = (RateController::new(200), PacingGate::default());
-    gate.is_queue_deep = true;
-    gate.update(Time::ZERO, &controller, 1);
-    for (partition_count, expected) in [(1, true), (4, true), (5, false), (16, false)] {
-        gate.update(Time::ZERO + 200 * MILLISECOND, &controller, partition_count);
-        assert_eq!(gate.is_open, expected, "partition_count={partition_count}");
     }
 }
 

@@ -50,7 +50,9 @@ fn assert_queue_is_short(mbit_per_s: u64, partition_count: usize, peer_count: us
     });
 }
 
+/// K296.
 #[test]
+#[should_panic(expected = "the uploads have delayed calls")]
 fn uploads_to_many_partitions_keep_the_queue_short() {
     assert_queue_is_short(100, 16, 64);
 }
