@@ -9,7 +9,7 @@ use bao_tree::io::sync::{self as bao, ReadAt, WriteAt};
 use bao_tree::io::{DecodeError, EncodeError};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use tercet::__private::StagedFile;
+use tercet::__private::Writeback;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -37,7 +37,7 @@ pub(crate) struct Content {
     /// Each write holds a shared lock.
     is_sealed: RwLock<bool>,
     /// Present while `data` is a file that will be synchronized.
-    staged_file: tokio::sync::Mutex<Option<StagedFile>>,
+    writeback: tokio::sync::Mutex<Option<Writeback>>,
 }
 
 impl Content {
@@ -55,12 +55,12 @@ impl Content {
             recovered_pieces: PieceSet::default(),
             last_arrival_at: Mutex::new(Instant::now()),
             is_sealed: RwLock::new(false),
-            staged_file: None.into(),
+            writeback: None.into(),
         })
     }
 
-    pub fn with_staged_file(self, file: StagedFile) -> Self {
-        Self { staged_file: Some(file).into(), ..self }
+    pub fn with_writeback(self, writeback: Writeback) -> Self {
+        Self { writeback: Some(writeback).into(), ..self }
     }
 
     /// Hashes the first `length` bytes of `data` into `tree`. It blocks.
@@ -166,20 +166,20 @@ impl Content {
         segment: Range<u64>,
         encoded: impl Read + Send + 'static,
     ) -> Result<(), BlobError> {
-        if let Some(file) = &mut *self.staged_file.lock().await {
-            file.reserve_bytes(segment.end - segment.start).await?;
+        if let Some(writeback) = &mut *self.writeback.lock().await {
+            writeback.reserve_bytes(segment.end - segment.start, None).await?;
         }
         self.clone().run_job(move |content| content.decode_segment(segment, encoded)).await
     }
 
     /// Waits for the writes that are under way, such as those of a piece that was requested twice, and refuses later ones.
-    pub async fn seal(self: &Arc<Self>) -> io::Result<Option<StagedFile>> {
+    pub async fn seal(self: &Arc<Self>) -> io::Result<Option<Writeback>> {
         let seal = |content: &Self| {
             content.stop_writes();
             io::Result::Ok(())
         };
         self.clone().run_job(seal).await?;
-        Ok(self.staged_file.lock().await.take())
+        Ok(self.writeback.lock().await.take())
     }
 
     /// The blocking part of [`seal`](Self::seal).

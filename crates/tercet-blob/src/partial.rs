@@ -21,7 +21,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
-use tercet::__private::StagedFile;
+use tercet::__private::{Destination, Directory, DurableFile, StagedFile, Writeback};
+use tercet::PreparedSave;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -48,7 +49,7 @@ pub(crate) struct PartialFile {
 }
 
 struct DataFile {
-    reader: File,
+    reader: Arc<DurableFile>,
     /// It is closed before the commit, because a file that is open for writing cannot be executed.
     writer: RwLock<Option<File>>,
 }
@@ -74,11 +75,8 @@ impl PartialFile {
     /// Opens or creates the files for `destination`, once no other fetch uses them.
     pub async fn lock(destination: &Path) -> io::Result<Self> {
         let destination = destination.to_owned();
-        let destination = run_blocking(move || StagedFile::resolve_destination(&destination)).await?;
-        // Otherwise only the commit would fail.
-        if destination.as_os_str().as_bytes().ends_with(b"/") {
-            return Err(io::Error::new(ErrorKind::NotADirectory, "the path ends in a slash, so it cannot name a file"));
-        }
+        let destination = run_blocking(move || Destination::open(&destination)).await?;
+        let destination = destination.directory.path().join(&destination.name);
         let (mut conflict, mut changed_at) = (Conflict::default(), Instant::now());
         loop {
             let destination = destination.clone();
@@ -131,12 +129,12 @@ impl PartialFile {
         tree_file.write_all_at(&expected_header, 0)?;
 
         let tree = Arc::new(FileStorage::with_offset(tree_file.try_clone()?, HEADER_BYTES as u64));
-        let staged_file = StagedFile::new(self.data.reader.try_clone()?);
-        let mut content = Content::new(description, self.data.clone(), tree)?.with_staged_file(staged_file);
+        let mut content = Content::new(description, self.data.clone(), tree)?
+            .with_writeback(Writeback::new(self.data.reader.clone()));
         if is_resumed {
             // After a failed writeback the kernel keeps pages that are not on the disk, and reports that only once.
             #[cfg(target_os = "linux")]
-            rustix::fs::fadvise(&self.data.reader, 0, None, rustix::fs::Advice::DontNeed).map_err(io::Error::from)?;
+            rustix::fs::fadvise(&**self.data.reader, 0, None, rustix::fs::Advice::DontNeed).map_err(io::Error::from)?;
             content.recover_pieces(cancellation)?;
         }
         Ok(content)
@@ -154,9 +152,19 @@ impl PartialFile {
         content: &Arc<Content>,
         is_replaced: Arc<Mutex<bool>>,
     ) -> Result<(), BlobError> {
-        let staged_file = content.seal().await?.ok_or(io::Error::from(ErrorKind::InvalidInput))?;
+        content.seal().await?.ok_or(io::Error::from(ErrorKind::InvalidInput))?.finish(None).await?;
         self.data.writer.write().take();
-        if let Err(error) = staged_file.commit(self.data_path.clone(), self.destination.clone(), is_replaced).await {
+        let file = self.clone();
+        let stage_file = move || {
+            let (directory, name) = (Directory::open(get_directory(&file.data_path))?, file.data_path.file_name());
+            let staged = StagedFile::new(file.data.reader.clone(), directory.into(), name.map(Into::into));
+            io::Result::Ok((staged.keep_on_drop(), Destination::open(&file.destination)?))
+        };
+        let replace_file = async {
+            let (staged, destination) = run_blocking(stage_file).await?;
+            PreparedSave::from_staged_file(staged, destination.into()).await?.commit_in_background(is_replaced).await
+        };
+        if let Err(error) = replace_file.await {
             // The fetch that has broken the lock has also removed the data file.
             let is_superseded =
                 error.kind() == ErrorKind::NotFound && self.destination_directory().is_dir() && !self.lock.is_current();
@@ -202,14 +210,17 @@ impl PartialFile {
         };
         let data_path = stem.with_extension(format!("{:016x}.data", rand::random::<u64>()));
         let writer = adopt_data_file(&stem, &data_path)?;
-        let data = Arc::new(DataFile { reader: File::open(&data_path)?, writer: RwLock::new(Some(writer)) });
+        let data = Arc::new(DataFile {
+            reader: DurableFile::new(File::open(&data_path)?).into(),
+            writer: RwLock::new(Some(writer)),
+        });
         Ok(Ok(Self { destination, lock, data_path, data }))
     }
 }
 
 impl DataFile {
     fn use_writer(&self, operation: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
-        operation(self.writer.read().as_ref().ok_or(ErrorKind::PermissionDenied)?)
+        self.reader.modify(|_| operation(self.writer.read().as_ref().ok_or(ErrorKind::PermissionDenied)?))
     }
 }
 

@@ -47,6 +47,7 @@ mod builder;
 mod builtin;
 mod call;
 mod context;
+mod disk;
 mod driver;
 mod dynamic;
 #[cfg(feature = "fuzzing")]
@@ -101,7 +102,7 @@ pub use reference::Reference;
 pub use remote::{Pipeline, Remote};
 pub use replica_set::{Replica, ReplicaError, ReplicaSet, choose_id_by_key};
 pub use revoker::Revoker;
-pub use stream::{ByteStream, ByteWriter, FileOptions};
+pub use stream::{ByteStream, ByteWriter, FileOptions, PreparedSave};
 pub use telemetry::{ParseTraceContextError, StreamTracker, TraceContext};
 /// Makes a trait callable from other nodes.
 ///

@@ -9,10 +9,11 @@ pub use tercet_proto::MethodName;
 use crate::Pipeline;
 pub use crate::builtin::{BuiltinExecutor, BuiltinJob};
 pub use crate::call::Method;
+pub use crate::disk::{Directory, DurableFile, FileId, OpenFileId, StagedFile};
 use crate::object::HandlerResult;
 pub use crate::object::{Handler, encode_result, host_object};
 pub use crate::reflection::TypeCollector;
-pub use crate::stream::{PeerSemaphore, StagedFile, Upstream};
+pub use crate::stream::{Destination, PeerSemaphore, Upstream, Writeback};
 pub use crate::summary::DESCRIBE_METHOD;
 
 /// Joins the lines of a documentation comment.

@@ -22,7 +22,7 @@ pub(super) const MAX_INLINE_CLOSE_BYTES: u64 = 1024 * 1024;
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A file that is closed on another thread if that frees its content, which takes about a second for 4 GB.
-pub(super) struct OpenFile {
+pub(crate) struct OpenFile {
     /// `None` only while it is dropped.
     file: Option<Arc<File>>,
     permit: Option<Permit>,
@@ -30,7 +30,7 @@ pub(super) struct OpenFile {
 
 impl OpenFile {
     /// Takes a file that the program has opened, and that no peer is charged for.
-    pub(super) fn new(file: impl Into<Arc<File>>) -> Self {
+    pub(crate) fn new(file: impl Into<Arc<File>>) -> Self {
         Self { file: Some(file.into()), permit: None }
     }
 
@@ -85,7 +85,7 @@ impl OpenFile {
     }
 
     /// Returns `None` if the file is shared.
-    pub(super) fn into_file(mut self) -> Option<File> {
+    pub(crate) fn into_file(mut self) -> Option<File> {
         self.file.take().and_then(Arc::into_inner)
     }
 }

@@ -34,9 +34,8 @@ pub(super) fn start_wait(device: Device, upstreams: Vec<Upstream>) -> impl Drop 
     scopeguard::guard((), move |()| drop(queues.lock().get_mut(&device).map(|queue| queue.waits.remove(index))))
 }
 
-/// Runs the blocking `synchronize`, and reports its success to the streams that wait for the device of `file`.
-pub(super) fn synchronize_file(file: &File, synchronize: fn(&File) -> io::Result<()>) -> io::Result<()> {
-    synchronize(file)?;
+/// Tells the streams that wait for the device of `file` that a synchronization has succeeded.
+pub(crate) fn report_synchronization(file: &File) -> io::Result<()> {
     let device = file.metadata()?.dev();
     let upstreams = QUEUES.get().lock().get_mut(&device).map(DiskQueue::list_due_upstreams).unwrap_or_default();
     upstreams.iter().for_each(|upstream| _ = upstream.record_progress(Duration::ZERO));

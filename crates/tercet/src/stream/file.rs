@@ -2,12 +2,10 @@
 
 use std::fs::{File, Metadata};
 use std::io::{self, Seek, SeekFrom};
-use std::os::unix::fs::MetadataExt;
 use std::panic::catch_unwind;
 use std::path::Path;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -19,6 +17,7 @@ use super::buffer::{BufferAllocator, MIN_READ_BYTES, ReadBuffer};
 use super::descriptor::OpenFile;
 use super::file_check::FileCheck;
 use super::peer_semaphore::Demand;
+use crate::disk::{FileId, OpenFileId};
 
 pub(crate) struct FileReader {
     handle: FileHandle,
@@ -47,8 +46,8 @@ enum FileHandle {
     Closed(Arc<ClosedFile>),
 }
 
-/// The device, the inode, and the time of creation, since a new file can get the inode of a removed one.
-type Identity = (u64, u64, Option<SystemTime>);
+/// A [`FileId`] alone has no device.
+type Identity = (OpenFileId, FileId);
 
 struct ClosedFile {
     path: Arc<Path>,
@@ -106,11 +105,16 @@ impl FileReader {
     }
 
     /// Closes an immutable file if descriptors are scarce. It is opened again at `path`, with a permit for `demand`.
+    ///
+    /// It stays open if its file system cannot distinguish it from a later file with its inode number.
     pub(super) fn with_path(mut self, path: Arc<Path>, metadata: &Metadata, demand: Option<Demand>) -> Self {
         if let (FileHandle::Open(file), None, Some(demand)) = (&self.handle, &self.check, demand)
             && !file.is_spare()
+            && let Ok(id) = FileId::read(file)
+            && id.generation().is_some()
         {
-            self.handle = FileHandle::Closed(Arc::new(ClosedFile { path, identity: get_identity(metadata), demand }));
+            let identity = (OpenFileId::new(metadata), id);
+            self.handle = FileHandle::Closed(Arc::new(ClosedFile { path, identity, demand }));
         }
         self
     }
@@ -253,15 +257,11 @@ impl FileHandle {
 impl ClosedFile {
     async fn open(&self) -> io::Result<OpenFile> {
         let (file, metadata) = OpenFile::reopen_path(self.demand, self.path.clone()).await?;
-        match get_identity(&metadata) == self.identity {
+        match (OpenFileId::new(&metadata), FileId::read(&file)?) == self.identity {
             true => Ok(file),
             false => Err(io::Error::other("the file was declared immutable, but was replaced during its stream")),
         }
     }
-}
-
-fn get_identity(metadata: &Metadata) -> Identity {
-    (metadata.dev(), metadata.ino(), metadata.created().ok())
 }
 
 /// Reads from the page cache on the calling thread, whose CPU cache then holds the bytes for their encryption.

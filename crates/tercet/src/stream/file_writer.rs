@@ -15,11 +15,11 @@ use rustix::fs::{OFlags, fcntl_getfl};
 
 use super::ByteStream;
 use super::blocking::{Cancellation, run_disk_job, run_job};
-use super::descriptor::OpenFile;
-use super::disk_queue::{start_wait, synchronize_file};
+use super::disk_queue::start_wait;
 use super::relay::{REPORT_INTERVAL, Relay, Upstream};
 use super::writeback::Writeback;
 use crate::NodeId;
+use crate::disk::DurableFile;
 
 /// Each job of the blocking pool costs two switches of threads, so a write takes up to this much.
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
@@ -27,7 +27,7 @@ const MAX_BATCH_BYTES: usize = 1024 * 1024;
 const PIPE_WRITE_BYTES: usize = 4096;
 
 pub(super) struct FileWriter {
-    pub file: Arc<OpenFile>,
+    pub file: Arc<DurableFile>,
     /// If false, nobody reads `file` after a drop of the future, which then does not wait for a write.
     pub is_shared: bool,
     /// If true, at most about 1 MiB is left for the caller to synchronize.
@@ -42,14 +42,14 @@ impl FileWriter {
         let (length, _wait) = self.write_stream(stream).await?;
         if self.is_durable {
             let file = self.file.clone();
-            run_disk_job(self.peer, move |_| synchronize_file(&file, File::sync_all)).await?;
+            run_disk_job(self.peer, move |_| file.sync_all()).await?;
         }
-        let file = Arc::into_inner(self.file).and_then(OpenFile::into_file);
+        let file = Arc::into_inner(self.file).and_then(DurableFile::into_file);
         Ok((file.expect("every job that shared the file has returned"), length))
     }
 
     /// Returns the number of bytes written, and a guard that keeps the stream in the disk's queue during the commit.
-    pub(super) async fn write_stream(&mut self, mut stream: ByteStream) -> io::Result<(u64, impl Sized + use<>)> {
+    pub(super) async fn write_stream(&mut self, mut stream: ByteStream) -> io::Result<(u64, impl Send + use<>)> {
         let (mut length, mut relay, is_shared) = (0, Relay::new(self.is_durable), self.is_shared);
         let metadata = self.file.metadata()?;
         let (is_regular, device) = (metadata.is_file(), metadata.dev());
@@ -68,8 +68,8 @@ impl FileWriter {
                 writeback.reserve_bytes(batch_bytes, self.peer).await?;
             }
             let write_batch = move |cancellation: &Cancellation| match is_shared {
-                true => cancellation.run_effect(|| write_to_regular_file(&file, &batch)),
-                false => write_to_regular_file(&file, &batch),
+                true => cancellation.run_effect(|| file.modify(|file| write_to_regular_file(file, &batch))),
+                false => file.modify(|file| write_to_regular_file(file, &batch)),
             };
             run_disk_job(self.peer, write_batch).await?;
         }

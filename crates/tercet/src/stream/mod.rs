@@ -6,6 +6,7 @@ mod caller;
 mod counted;
 mod descriptor;
 mod descriptor_budget;
+mod destination;
 mod disk_queue;
 mod file;
 mod file_check;
@@ -36,18 +37,22 @@ use tokio::io::{AsyncBufRead, AsyncRead, ReadBuf};
 
 pub(crate) use self::caller::Caller;
 use self::counted::CountedSource;
-use self::descriptor::OpenFile;
+pub(crate) use self::descriptor::OpenFile;
+pub use self::destination::Destination;
+pub(crate) use self::disk_queue::report_synchronization;
 pub use self::file_options::FileOptions;
 use self::file_writer::FileWriter;
 pub use self::peer_semaphore::PeerSemaphore;
 use self::receiver::{Progress, Receiver};
 pub use self::relay::Upstream;
 pub(crate) use self::release::ChunkReleaser;
-pub use self::save::StagedFile;
+pub use self::save::PreparedSave;
 pub(crate) use self::sender::spawn_sender;
 pub(crate) use self::source::Source;
+pub use self::writeback::Writeback;
 pub use self::writer::ByteWriter;
 use crate::context::{CallLifetime, ParentWatch};
+use crate::disk::DurableFile;
 use crate::telemetry::{Trace, observe_stream, track_stream};
 use crate::{Node, StreamTracker};
 
@@ -218,7 +223,8 @@ impl ByteStream {
     ///
     /// The file appears, or replaces an earlier one, only once it is complete and synchronized to disk. If the stream
     /// fails or this future is dropped before that, nothing is left behind. A drop never changes the file afterwards, but
-    /// one after the rename has begun leaves the complete new file. The directory must be readable.
+    /// one after the rename has begun leaves the complete new file; [`prepare_save`](Self::prepare_save) has no such moment.
+    /// The directory must be readable.
     ///
     /// The file is synchronized while it is written, so a slow disk slows the sender. Time behind other files on a
     /// disk that works does not count against the timeout. A stream that a handler has received
@@ -230,6 +236,27 @@ impl ByteStream {
         self.save_with_sync(path, true, Arc::default()).await
     }
 
+    /// Does all of [`save`](Self::save) except the replacement, so a drop of this future or of its result never changes `path`.
+    ///
+    /// ```
+    #[doc = include_str!("../../tests/doctest-prelude.txt")]
+    /// # let (stream, directory) = (ByteStream::from(vec![0; 8]), tempfile::tempdir()?);
+    /// # let (path, timeout) = (directory.path().join("artifact"), std::time::Duration::from_secs(60));
+    /// let prepared = tokio::time::timeout(timeout, stream.prepare_save(&path)).await??;
+    /// assert!(!path.exists());
+    /// assert_eq!(tokio::task::spawn_blocking(|| prepared.commit()).await??, 8);
+    /// # Ok(()) });
+    /// ```
+    pub async fn prepare_save(self, path: impl AsRef<Path>) -> io::Result<PreparedSave> {
+        self.prepare_save_with_sync(path, true).await
+    }
+
+    /// Like [`prepare_save`](Self::prepare_save), but synchronizes the file only if `is_durable`. For the Python package.
+    #[doc(hidden)]
+    pub async fn prepare_save_with_sync(self, path: impl AsRef<Path>, is_durable: bool) -> io::Result<PreparedSave> {
+        save::prepare_stream(self, path.as_ref(), is_durable).await
+    }
+
     /// Like [`save`](Self::save), but synchronizes the file only if `is_durable`, and replaces it under the lock of
     /// `is_replaced`, which it then sets. For the Python package.
     #[doc(hidden)]
@@ -239,7 +266,7 @@ impl ByteStream {
         is_durable: bool,
         is_replaced: Arc<Mutex<bool>>,
     ) -> io::Result<u64> {
-        save::save_stream(self, path.as_ref(), is_durable, is_replaced).await
+        self.prepare_save_with_sync(path, is_durable).await?.commit_in_background(is_replaced).await
     }
 
     /// Writes the rest of the stream at the current position of `file`, without synchronizing it. Returns the file and
@@ -344,7 +371,7 @@ impl ByteStream {
 
     async fn write_with_sync(self, file: File, is_durable: bool) -> io::Result<(File, u64)> {
         let peer = self.find_caller().map(|caller| caller.peer);
-        FileWriter { file: OpenFile::new(file).into(), is_shared: true, is_durable, peer }
+        FileWriter { file: DurableFile::new(file).into(), is_shared: true, is_durable, peer }
             .write_and_return_file(self)
             .await
     }

@@ -1,6 +1,5 @@
 //! Synchronizes a file while it is written, so that a slow disk slows the stream and the last synchronization is short.
 
-use std::fs::File;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -9,9 +8,8 @@ use std::time::{Duration, Instant};
 use tokio::task::JoinHandle;
 
 use super::blocking::spawn_disk_job;
-use super::descriptor::OpenFile;
-use super::disk_queue;
 use crate::NodeId;
+use crate::disk::DurableFile;
 
 /// The first window. A file of up to this length needs no synchronization before its commit.
 const MIN_WINDOW_BYTES: u64 = 1024 * 1024;
@@ -24,8 +22,8 @@ const EXTRA_DELAY: RangeInclusive<Duration> = Duration::from_millis(250)..=Durat
 const MAX_WINDOW_GROWTH: u64 = 2;
 
 /// Runs one synchronization at a time beside the writes.
-pub(super) struct Writeback {
-    file: Arc<OpenFile>,
+pub struct Writeback {
+    file: Arc<DurableFile>,
     /// Written since the latest synchronization has started.
     pending_bytes: u64,
     /// Writes wait once `pending_bytes` has reached this.
@@ -36,7 +34,8 @@ pub(super) struct Writeback {
 }
 
 impl Writeback {
-    pub(super) fn new(file: Arc<OpenFile>) -> Self {
+    /// Starts with no unsynchronized bytes in `file`.
+    pub fn new(file: Arc<DurableFile>) -> Self {
         Self {
             file,
             pending_bytes: 0,
@@ -47,7 +46,7 @@ impl Writeback {
     }
 
     /// Waits until a write of `byte_count` bytes may follow the earlier ones, which must have completed.
-    pub(super) async fn reserve_bytes(&mut self, byte_count: u64, peer: Option<NodeId>) -> io::Result<()> {
+    pub async fn reserve_bytes(&mut self, byte_count: u64, peer: Option<NodeId>) -> io::Result<()> {
         if self.pending_bytes >= self.window_bytes || self.synchronization.as_ref().is_some_and(JoinHandle::is_finished)
         {
             self.join_synchronization().await?;
@@ -59,9 +58,8 @@ impl Writeback {
         Ok(())
     }
 
-    /// Leaves at most `MIN_WINDOW_BYTES` unsynchronized. The kernel reports a failed writeback only once, so this must
-    /// succeed before the file counts as durable.
-    pub(super) async fn finish(mut self, peer: Option<NodeId>) -> io::Result<()> {
+    /// Leaves at most `MIN_WINDOW_BYTES` unsynchronized.
+    pub async fn finish(mut self, peer: Option<NodeId>) -> io::Result<()> {
         self.join_synchronization().await?;
         if self.pending_bytes > MIN_WINDOW_BYTES {
             self.start_synchronization(peer).await?;
@@ -73,15 +71,18 @@ impl Writeback {
         let (file, byte_count) = (self.file.clone(), std::mem::take(&mut self.pending_bytes));
         let synchronize_file = move || {
             let start = Instant::now();
-            disk_queue::synchronize_file(&file, File::sync_data).map(|()| (byte_count, start.elapsed()))
+            file.sync_data().map(|()| (byte_count, start.elapsed()))
         };
         self.synchronization = Some(spawn_disk_job(peer, synchronize_file).await?);
         Ok(())
     }
 
     async fn join_synchronization(&mut self) -> io::Result<()> {
-        let Some(synchronization) = self.synchronization.take() else { return Ok(()) };
-        let (byte_count, duration) = synchronization.await??;
+        let Some(synchronization) = &mut self.synchronization else { return Ok(()) };
+        // After a drop at this point, the next writer waits for the same synchronization.
+        let result = synchronization.await;
+        self.synchronization = None;
+        let (byte_count, duration) = result??;
         self.record_synchronization(byte_count, duration);
         Ok(())
     }
@@ -104,7 +105,7 @@ mod tests {
 
     /// Returns the duration and the rate of the tenth synchronization of a full window.
     fn simulate_disk(latency_seconds: f64, bytes_per_second: f64) -> io::Result<(f64, f64)> {
-        let mut writeback = Writeback::new(OpenFile::new(tempfile::tempfile()?).into());
+        let mut writeback = Writeback::new(DurableFile::new(tempfile::tempfile()?).into());
         let compute_seconds = |byte_count| latency_seconds + byte_count as f64 / bytes_per_second;
         for _ in 0..9 {
             let byte_count = writeback.window_bytes;
@@ -117,7 +118,7 @@ mod tests {
     #[test]
     fn writes_wait_for_a_synchronization_that_does_not_return() -> io::Result<()> {
         tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build()?.block_on(async {
-            let mut writeback = Writeback::new(OpenFile::new(tempfile::tempfile()?).into());
+            let mut writeback = Writeback::new(DurableFile::new(tempfile::tempfile()?).into());
             let (_sender, receiver) = std::sync::mpsc::channel::<()>();
             tokio::task::spawn_blocking(move || receiver.recv());
             let is_admitted = |_: &_| writeback.reserve_bytes(MIN_WINDOW_BYTES, None).now_or_never().is_some();
@@ -128,7 +129,7 @@ mod tests {
 
     #[tokio::test]
     async fn failure_of_an_early_synchronization_is_reported() -> io::Result<()> {
-        let mut writeback = Writeback::new(OpenFile::new(File::open("/dev/null")?).into());
+        let mut writeback = Writeback::new(DurableFile::new(std::fs::File::open("/dev/null")?).into());
         writeback.reserve_bytes(MIN_WINDOW_BYTES, None).await?;
         writeback.reserve_bytes(1, None).await?;
         assert_eq!(writeback.finish(None).await.unwrap_err().kind(), io::ErrorKind::InvalidInput);
