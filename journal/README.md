@@ -312,8 +312,13 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Symptom |
 |---|---|
+| [blob-stalled-result](bugs/cli/blob-stalled-result.md) | `tercet call` with a `$blob` waited without limit for a stream in its result |
+| [blob-upload-cut-off](bugs/cli/blob-upload-cut-off.md) | `tercet call` exited with 0 for a `$blob` that was not stored |
+| [call-blob-ignores-timeout](bugs/cli/call-blob-ignores-timeout.md) | `tercet call --output` waited an hour for the dead host of a persistent blob |
 | [command-interrupted-upload](bugs/cli/command-interrupted-upload.md) | Ctrl-C made a host store a truncated upload as complete |
 | [download-beside-broken-reference](bugs/cli/download-beside-broken-reference.md) | `tercet call` discarded a download because a reference in its result was broken |
+| [fetch-closed-pipe](bugs/cli/fetch-closed-pipe.md) | `tercet fetch` exited with 0 after the reader of its output had died |
+| [fetch-serves-unasked](bugs/cli/fetch-serves-unasked.md) | `tercet fetch` without `--listen` uploaded to other recipients |
 | [flattened-argument](bugs/cli/flattened-argument.md) | `tercet call` refused the fields of a flattened parameter |
 | [health-closed-pipe](bugs/cli/health-closed-pipe.md) | `tercet health` passed an unavailable node if its output was closed |
 | [json-usage-error](bugs/cli/json-usage-error.md) | A usage error was not JSON with `--json` |
@@ -321,11 +326,15 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [output-dev-stdout](bugs/cli/output-dev-stdout.md) | `--output` destroyed files |
 | [output-final-error](bugs/cli/output-final-error.md) | A failed message stream replaced its `--output` file |
 | [secret-in-config-error](bugs/cli/secret-in-config-error.md) | The command printed a misplaced key or URI |
+| [serve-for-signal](bugs/cli/serve-for-signal.md) | `tercet fetch --serve-for` reported an incomplete fetch of a whole file |
 | [signal-ignored](bugs/cli/signal-ignored.md) | `tercet call` ignored signals while it waited for a pipe |
 | [status-stderr-full](bugs/cli/status-stderr-full.md) | `tercet call` panicked if standard error was not writable |
 | [then-status](bugs/cli/then-status.md) | Three wrong answers of the command |
+| [timings-write-failure](bugs/cli/timings-write-failure.md) | `tercet call --timings` reported no call after its method had run |
+| [top-node-restart](bugs/cli/top-node-restart.md) | `tercet top` with one target ended at that node's restart |
 | [unchecked-then-arguments](bugs/cli/unchecked-then-arguments.md) | `tercet call --then` ignored a misspelled argument |
 | [upload-host-killed](bugs/cli/upload-host-killed.md) | `tercet call` exited with 0 although its upload had failed |
+| [uri-over-key](bugs/cli/uri-over-key.md) | `tercet host --save-uri` overwrote a private key, and replaced a symbolic link |
 
 ### client-helpers
 

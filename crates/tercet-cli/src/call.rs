@@ -64,14 +64,26 @@ pub struct Options {
 }
 
 pub async fn call_method(client: &Client, options: &Options, format: Format) -> Result<()> {
-    let timing_log = Rc::default();
-    let result = run_call(client, options, format, &timing_log).await;
-    result.and(if options.timings { timing_log.print_lines(format) } else { Ok(()) })
+    let (mut interrupts, pipe_guard) = Interrupts::listen(format)?;
+    let timing_log = Rc::<TimingLog>::default();
+    let transfers = Transfers::new(&client.node, client.get_timeout(), pipe_guard, timing_log.clone());
+    let result = run_call(client, options, format, &mut interrupts, transfers).await;
+    interrupts.record_outcome(&result);
+    if options.timings {
+        // The status tells what has happened to the call, whatever happens to this report.
+        _ = timing_log.print_lines(format);
+    }
+    result
 }
 
-async fn run_call(client: &Client, options: &Options, format: Format, timing_log: &Rc<TimingLog>) -> Result<()> {
-    let (mut interrupts, pipe_guard) = Interrupts::listen(format)?;
-    let mut transfers = Transfers::new(&client.node, client.get_timeout(), pipe_guard, timing_log.clone());
+async fn run_call(
+    client: &Client,
+    options: &Options,
+    format: Format,
+    interrupts: &mut Interrupts,
+    mut transfers: Transfers,
+) -> Result<()> {
+    let timing_log = &transfers.timing_log.clone();
     let prepare = async {
         let destinations = open_destinations(&options.output).await?;
         let arguments = build_arguments(options.arguments.as_ref(), &client.node, &mut transfers).await?;
@@ -110,6 +122,7 @@ async fn run_call(client: &Client, options: &Options, format: Format, timing_log
         }
     };
     let mut result = interrupts.run_step(call, Failure::OutcomeUnknown).await?;
+    transfers.record_return(&target);
 
     let deliver = async {
         let delivery = export_result(&mut result, destinations, options.recipient, transfers).await?;

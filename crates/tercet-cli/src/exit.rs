@@ -1,14 +1,14 @@
 //! Exit statuses, which tell a script whether a call ran.
 
+use std::fmt;
 use std::process::ExitCode;
-use std::{fmt, io};
 
 use regex_lite::Regex;
 use serde::Serialize;
 use serde_json::json;
 use tercet::{CallError, ReferenceError};
 
-use crate::terminal::{Format, print_error_line};
+use crate::terminal::{ClosedOutput, Format, print_error_line};
 
 pub const HELP: &str = "\
 Exit status:
@@ -62,12 +62,14 @@ impl fmt::Display for Failure {
     }
 }
 
+pub fn get_exit_status(error: &anyhow::Error) -> u8 {
+    // A reader such as `head` has all the text that it needs.
+    if error.is::<ClosedOutput>() && !error.is::<Failure>() { 0 } else { classify_error(error).get_exit_status() }
+}
+
 pub fn report_error(error: &anyhow::Error, format: Format) -> ExitCode {
-    let failure = classify_error(error);
-    let is_broken_pipe =
-        error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe);
-    // A reader such as `head` has all that it needs.
-    if is_broken_pipe && matches!(failure, Failure::InvalidInput) {
+    let (failure, exit_status) = (classify_error(error), get_exit_status(error));
+    if exit_status == 0 {
         return ExitCode::SUCCESS;
     }
     let message = match format {
@@ -75,7 +77,7 @@ pub fn report_error(error: &anyhow::Error, format: Format) -> ExitCode {
         Format::Json => json!({ "error": failure, "message": format_error(error) }).to_string(),
     };
     _ = print_error_line(message.trim_end());
-    failure.get_exit_status().into()
+    exit_status.into()
 }
 
 /// Joins the causes of `error`, except those that the message before them already includes.

@@ -13,7 +13,7 @@ use tercet::ByteStream;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::exit::{Failure, report_error};
+use crate::exit::{Failure, get_exit_status, report_error};
 use crate::terminal::Format;
 
 /// After a signal, the time for cancelling the calls and telling the host.
@@ -21,11 +21,20 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Interrupts {
     cause: watch::Receiver<Option<&'static str>>,
-    /// What a signal means in the current step.
-    failure: watch::Sender<Failure>,
+    stage: watch::Sender<Stage>,
     /// Set by the signal handler itself, and so earlier than `cause`.
     has_signal: Arc<AtomicBool>,
     end_requests: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
+}
+
+/// What a signal means at present.
+#[derive(Clone, Copy)]
+enum Stage {
+    Step(Failure),
+    /// The outcome is known, so a signal only shortens what follows it.
+    Finished {
+        exit_status: u8,
+    },
 }
 
 /// Ctrl-C also ends the producer of a pipe, whose end must then not pass for that of the data.
@@ -53,8 +62,8 @@ impl Interrupts {
         for signal in [SIGINT, SIGTERM] {
             signal_hook::flag::register(signal, has_signal.clone())?;
         }
-        let ((cause_sender, cause), (failure, current_failure)) =
-            (watch::channel(None), watch::channel(Failure::NotExecuted));
+        let ((cause_sender, cause), (stage, current_stage)) =
+            (watch::channel(None), watch::channel(Stage::Step(Failure::NotExecuted)));
         tokio::spawn(async move {
             let cause = tokio::select! {
                 _ = termination.recv() => "terminated",
@@ -62,12 +71,20 @@ impl Interrupts {
             };
             cause_sender.send_replace(Some(cause));
             tokio::time::sleep(EXIT_TIMEOUT).await;
-            let failure = *current_failure.borrow();
+            let failure = match *current_stage.borrow() {
+                Stage::Step(failure) => failure,
+                Stage::Finished { exit_status } => std::process::exit(exit_status.into()),
+            };
             let report = tokio::task::spawn_blocking(move || report_error(&anyhow!(cause).context(failure), format));
             _ = tokio::time::timeout(EXIT_TIMEOUT, report).await;
             std::process::exit(failure.get_exit_status().into());
         });
-        Ok((Self { cause, failure, has_signal, end_requests }, PipeGuard(request_sender)))
+        Ok((Self { cause, stage, has_signal, end_requests }, PipeGuard(request_sender)))
+    }
+
+    /// Fixes the exit status, so that a signal during the command's last output or its node's shutdown does not change it.
+    pub fn record_outcome<T>(&self, outcome: &Result<T>) {
+        self.stage.send_replace(Stage::Finished { exit_status: outcome.as_ref().map_or_else(get_exit_status, |_| 0) });
     }
 
     pub async fn wait_for_signal(&mut self) {
@@ -76,7 +93,7 @@ impl Interrupts {
 
     /// Ends `step` with `failure` on a signal. Dropping it cancels its calls and removes its temporary files.
     pub async fn run_step<T>(&mut self, step: impl Future<Output = Result<T>>, failure: Failure) -> Result<T> {
-        self.failure.send_replace(failure);
+        self.stage.send_replace(Stage::Step(failure));
         let mut step = pin!(step);
         loop {
             tokio::select! {

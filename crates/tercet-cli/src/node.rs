@@ -21,6 +21,10 @@ pub struct NodeOptions {
 }
 
 impl NodeOptions {
+    pub fn list_files(&self) -> impl Iterator<Item = &Path> {
+        self.key.iter().chain(&self.config).map(PathBuf::as_path)
+    }
+
     pub fn create_builder(&self, override_settings: impl FnOnce(&mut Config)) -> Result<NodeBuilder> {
         let key = self.key.as_deref().map_or_else(|| Ok(NodeKey::generate()), load_key)?;
         let mut config = load_config(self.config.as_deref())?;

@@ -97,7 +97,7 @@ async fn export_download(value: &mut Value, destination: Destination, transfers:
     let Value::Stream(stream) = content else { unreachable!("an attachment is a reference or a stream") };
     transfers.timing_log.track_stream("download", &destination.name, &stream);
     *value = if is_message_stream {
-        let (count, error) = write_lines(stream, destination).await?;
+        let (count, error) = write_lines(transfers.blob_uploads.limit_download(stream), destination).await?;
         let fields = [path, ("count", count.into())].into_iter().chain(error.map(|error| ("error", error)));
         tag_value(json::MESSAGES, Value::from_fields(fields))
     } else {

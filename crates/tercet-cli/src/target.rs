@@ -57,6 +57,9 @@ impl Target {
     pub fn explain_error(&self, error: ReferenceError) -> anyhow::Error {
         let hint = match error {
             ReferenceError::Session(SessionError::PeerRefused(_)) => " (pass --key with a key that it allows)",
+            ReferenceError::HandoffTimeout { .. } | ReferenceError::Session(SessionError::HandshakeTimeout { .. }) => {
+                " (--connect-timeout sets handoff_timeout)"
+            }
             _ => "",
         };
         anyhow::Error::new(error)

@@ -1,10 +1,10 @@
 //! The standard streams.
 
-use std::fmt::Write as _;
-use std::io::{self, Write as _};
+use std::fmt::{self, Write as _};
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use serde::Serialize;
 
 /// The path that stands for standard input or output.
@@ -26,12 +26,29 @@ impl Format {
     }
 }
 
+/// The reader of the command's text has closed its pipe. That of an `--output` is an ordinary I/O error.
+#[derive(Debug)]
+pub struct ClosedOutput;
+
+impl fmt::Display for ClosedOutput {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the reader of the command's output has closed its pipe")
+    }
+}
+
 pub fn print_line(text: &str) -> Result<()> {
-    Ok(writeln!(io::stdout(), "{}", escape_controls(text))?)
+    write_line(io::stdout(), text)
 }
 
 pub fn print_error_line(text: &str) -> Result<()> {
-    Ok(writeln!(io::stderr(), "{}", escape_controls(text))?)
+    write_line(io::stderr(), text)
+}
+
+fn write_line(mut output: impl io::Write, text: &str) -> Result<()> {
+    match writeln!(output, "{}", escape_controls(text)) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(anyhow!(ClosedOutput)),
+        result => Ok(result?),
+    }
 }
 
 /// Fails the second time, since a second reader would find no input.

@@ -15,8 +15,8 @@ use tercet::{ByteStream, FileOptions, Node, Reference, StreamError, Value};
 use tercet_blob::{BlobConfig, Blobs, Description};
 use tokio::sync::oneshot;
 
-use crate::blob::download::download_blob;
-use crate::blob::upload::BlobUploads;
+use crate::blob::download::{download_blob, select_upload_rate};
+use crate::blob::upload::{BlobUploads, ReleaseWatch};
 use crate::destination::Destination;
 use crate::interrupt::PipeGuard;
 use crate::terminal::{STANDARD_STREAM, claim_standard_input};
@@ -79,21 +79,26 @@ pub struct Transfers {
     uploads: Vec<(String, oneshot::Receiver<StreamError>)>,
     /// The first failed read of an upload, or invalid line of a `$messages` file.
     input_error: Arc<OnceLock<String>>,
+    /// For the blobs in the result.
     blobs: Blobs,
+    timeout: Duration,
     pub blob_uploads: BlobUploads,
+    release_watch: Option<ReleaseWatch>,
     pub timing_log: Rc<TimingLog>,
 }
 
 impl Transfers {
     pub fn new(node: &Node, timeout: Duration, pipe_guard: PipeGuard, timing_log: Rc<TimingLog>) -> Self {
-        let blobs = Blobs::new(node, BlobConfig::default());
+        let config = BlobConfig { max_upload_rate: select_upload_rate(node, None), ..BlobConfig::default() };
         Self {
             pipe_guard,
             progress_bars: MultiProgress::new(),
             uploads: Vec::new(),
             input_error: Arc::default(),
-            blob_uploads: BlobUploads::new(blobs.clone(), timeout),
-            blobs,
+            blob_uploads: BlobUploads::new(node.clone(), timeout),
+            release_watch: None,
+            blobs: Blobs::new(node, config),
+            timeout,
             timing_log,
         }
     }
@@ -118,6 +123,11 @@ impl Transfers {
         !self.uploads.is_empty() || !self.blob_uploads.is_empty()
     }
 
+    /// Call it as soon as the method of `target` has returned.
+    pub fn record_return(&mut self, target: &Reference) {
+        self.release_watch = self.blob_uploads.watch_release(target);
+    }
+
     /// Waits until the host has stopped reading each upload, since a method can return before that. Returns the first
     /// failure of a transfer. The outer error is that of an input.
     pub async fn wait_for_uploads(self) -> Result<Result<()>> {
@@ -127,7 +137,7 @@ impl Transfers {
                 end.map_or(anyhow!("it was not sent"), Into::into).context(format!("the upload of {path:?} failed")),
             ),
         }));
-        let (ends, blob_result) = tokio::join!(ends, self.blob_uploads.wait_for_release());
+        let (ends, blob_result) = tokio::join!(ends, self.blob_uploads.wait_for_release(self.release_watch));
         let result = ends.into_iter().chain([blob_result]).collect();
         self.input_error.get().map_or(Ok(result), |error| Err(anyhow!("{error}")))
     }
@@ -135,13 +145,14 @@ impl Transfers {
     /// Returns the number of bytes written.
     pub async fn download_stream(&self, stream: ByteStream, destination: Destination) -> Result<u64> {
         let progress_bar = add_progress_bar(&self.progress_bars, &destination.name, stream.length());
-        destination.write_stream(show_progress(stream, progress_bar)).await
+        destination.write_stream(show_progress(self.blob_uploads.limit_download(stream), progress_bar)).await
     }
 
     pub async fn download_blob(&self, blob: &Reference, destination: Destination) -> Result<Description> {
         let name = destination.name.clone();
         let progress_bar = add_progress_bar(&self.progress_bars, &name, Some(0));
-        let result = download_blob(self.blobs.fetch(&blob.cast()), destination, progress_bar).await;
+        let fetch = self.blobs.fetch(&blob.cast()).reconnect_timeout(self.timeout);
+        let result = download_blob(fetch, destination, progress_bar).await;
         result.with_context(|| format!("cannot fetch the blob for {name:?}"))
     }
 

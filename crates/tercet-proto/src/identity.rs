@@ -47,7 +47,7 @@ impl FromStr for NodeId {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        text::decode_array("node ID", text.trim()).map(Self)
+        text::decode_array("node ID", text.trim_start_matches('\u{feff}').trim()).map(Self)
     }
 }
 

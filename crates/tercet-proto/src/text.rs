@@ -2,13 +2,13 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use data_encoding::{BASE32_NOPAD, Encoding};
 use zeroize::Zeroizing;
 
-use crate::RacyLazy;
+use crate::{NodeKey, RacyLazy};
 
 /// The most bytes in a key file or a URI file.
 const MAX_FILE_BYTES: usize = 65_536;
@@ -64,12 +64,16 @@ pub(crate) fn decode_array<const N: usize>(subject: &'static str, text: &str) ->
 /// What [`write_secret_file`] does with a file that is already at its path.
 pub(crate) enum IfExists {
     Fail,
+    /// Replaces the target of a symbolic link, and no key file.
     Replace,
 }
 
 /// Atomically and durably writes one line to a file with mode 0600.
 pub(crate) fn write_secret_file(path: &Path, text: String, if_exists: IfExists) -> io::Result<()> {
-    let (text, path) = (Zeroizing::new(text), std::path::absolute(path)?);
+    let (text, mut path) = (Zeroizing::new(text), std::path::absolute(path)?);
+    if let IfExists::Replace = if_exists {
+        path = find_replaceable_file(path)?;
+    }
     let directory = path.parent().unwrap_or(&path);
     // Opening it can fail, which must leave an earlier file in place.
     let directory_file = cfg!(unix).then(|| File::open(directory)).transpose()?;
@@ -78,13 +82,27 @@ pub(crate) fn write_secret_file(path: &Path, text: String, if_exists: IfExists) 
     file.as_file().sync_all()?;
     match if_exists {
         IfExists::Fail => file.persist_noclobber(&path)?,
-        // Renaming would also replace a device or a pipe.
-        IfExists::Replace if path.metadata().is_ok_and(|metadata| !metadata.is_file()) => {
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, format!("{path:?} is not a regular file")));
-        }
         IfExists::Replace => file.persist(&path)?,
     };
     directory_file.map_or(Ok(()), |directory| directory.sync_all())
+}
+
+/// Follows the symbolic links of `path`, whose target need not exist.
+fn find_replaceable_file(mut path: PathBuf) -> io::Result<PathBuf> {
+    let refuse = |cause| Err(io::Error::new(io::ErrorKind::InvalidInput, format!("{path:?} {cause}")));
+    match path.metadata() {
+        // Renaming would also replace a device or a pipe.
+        Ok(metadata) if !metadata.is_file() => return refuse("is not a regular file"),
+        Ok(_) if NodeKey::load(&path).is_ok() => return refuse("is a key file, and is never overwritten"),
+        // A cycle of links is such an error.
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+        _ => {}
+    }
+    while let Ok(target) = path.read_link() {
+        path.pop();
+        path.push(target);
+    }
+    Ok(path)
 }
 
 pub(crate) fn read_secret_file<T: FromStr<Err = ParseError>>(path: &Path) -> io::Result<T> {

@@ -64,7 +64,8 @@ impl Uri {
         text::read_secret_file(path.as_ref())
     }
 
-    /// Atomically and durably writes the text form to a file with mode 0600. It replaces a file at `path`.
+    /// Atomically and durably writes the text form to a file with mode 0600. It replaces a file at `path`, or the target of
+    /// a symbolic link, unless that is a key file.
     pub fn save(&self, path: impl AsRef<Path>) -> io::Result<()> {
         text::write_secret_file(path.as_ref(), self.expose(), IfExists::Replace)
     }

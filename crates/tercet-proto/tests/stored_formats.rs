@@ -50,3 +50,28 @@ fn never_overwrite_a_key_file() {
     assert_eq!(NodeKey::load(&path).unwrap().id(), key.id());
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
 }
+
+#[test]
+fn save_a_uri_through_a_link_but_not_over_a_key() {
+    let (directory, uri) = (tempfile::tempdir().unwrap(), URI_VERSION_1.parse::<Uri>().unwrap());
+    let (link_path, target_path) = (directory.path().join("link"), directory.path().join("target"));
+    std::os::unix::fs::symlink("target", &link_path).unwrap();
+    // The target is first missing, and then present.
+    for _ in 0..2 {
+        uri.save(&link_path).unwrap();
+        assert!(link_path.is_symlink() && Uri::load(&target_path).unwrap().expose() == uri.expose());
+    }
+    fs::remove_file(&target_path).unwrap();
+    let key = NodeKey::generate();
+    key.save(&target_path).unwrap();
+    for path in [&link_path, &target_path] {
+        assert!(uri.save(path).unwrap_err().to_string().contains("is a key file"));
+    }
+    assert_eq!(NodeKey::load(&target_path).unwrap().id(), key.id());
+}
+
+#[test]
+fn parse_a_node_id_with_a_byte_order_mark() {
+    let node_id = NodeKey::generate().id();
+    assert_eq!(format!("\u{feff}{node_id}\r\n").parse(), Ok(node_id));
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
-use tercet::{ByteStream, CallError, Reference, RejectReason};
+use tercet::{ByteStream, CallError, Node, Reference, RejectReason};
 use tercet_blob::{BlobError, Description, Fetch, Progress, Storage};
 
 use crate::destination::Destination;
@@ -36,6 +36,11 @@ pub async fn download_blob(fetch: Fetch, destination: Destination, progress_bar:
     };
     destination.write_stream(ByteStream::from_file(file)).await?;
     Ok(description)
+}
+
+/// A node that does not listen could still serve the recipients that it has dialed, which only `--listen` asks for.
+pub fn select_upload_rate(node: &Node, max_upload_rate: Option<u64>) -> Option<u64> {
+    if node.local_address().is_some() { max_upload_rate } else { Some(0) }
 }
 
 /// An object that may not be described is taken for a blob.

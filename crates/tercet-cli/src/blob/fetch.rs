@@ -9,7 +9,7 @@ use serde_json::json;
 use tercet::{CallError, ReferenceError, RejectReason};
 use tercet_blob::{BlobConfig, BlobError, BlobHash, Blobs, Fetch, Location};
 
-use super::download::download_blob;
+use super::download::{download_blob, select_upload_rate};
 use crate::client::{Client, ClientOptions, parse_duration};
 use crate::destination::Destination;
 use crate::exit::Failure;
@@ -62,7 +62,7 @@ pub async fn fetch_blob(client: &Client, options: &Options, format: Format) -> R
     let (mut interrupts, _) = Interrupts::listen(format)?;
     let config = BlobConfig {
         location: options.location.clone().unwrap_or_default(),
-        max_upload_rate: options.max_upload_rate,
+        max_upload_rate: select_upload_rate(&client.node, options.max_upload_rate),
         serve_timeout: options.serve_for.unwrap_or_default(),
         ..BlobConfig::default()
     };
@@ -81,7 +81,9 @@ pub async fn fetch_blob(client: &Client, options: &Options, format: Format) -> R
         let result = download_blob(fetch, destination, progress_bar.clone()).await;
         result.map_err(|error| classify_error(error, target, progress_bar.length() != Some(0)))
     };
-    let description = interrupts.run_step(download, Failure::IncompleteFetch).await?;
+    let outcome = interrupts.run_step(download, Failure::IncompleteFetch).await;
+    interrupts.record_outcome(&outcome);
+    let description = outcome?;
 
     let text = match format {
         Format::Text => format!("{}  {name}", description.hash),
@@ -93,6 +95,7 @@ pub async fn fetch_blob(client: &Client, options: &Options, format: Format) -> R
         _ = tokio::time::timeout(duration, interrupts.wait_for_signal()).await;
     }
     blobs.stop_serving();
+    client.node.shutdown_within(super::SHUTDOWN_TIMEOUT).await;
     Ok(())
 }
 

@@ -1,7 +1,6 @@
 //! `tercet host`.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
@@ -9,11 +8,10 @@ use tercet::{Node, Uri};
 use tercet_blob::{BlobConfig, Blobs};
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::SHUTDOWN_TIMEOUT;
+use crate::exit::Failure;
 use crate::node::{ListenOptions, NodeOptions, run_node};
 use crate::terminal::{Format, print_error_line, print_line};
-
-/// Fetches resume, so the command does not wait long for the ranges in flight.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(300);
 
 const HELP: &str = "\
 Example:
@@ -38,10 +36,10 @@ pub struct Options {
 }
 
 pub fn host_file(options: &Options, format: Format) -> Result<()> {
-    if let (Some(Ok(uri_path)), Ok(file)) =
-        (options.save_uri.as_deref().map(Path::canonicalize), options.file.canonicalize())
-    {
-        ensure!(uri_path != file, "--save-uri would replace {:?}, the file to host", options.file);
+    if let Some(Ok(uri_path)) = options.save_uri.as_deref().map(Path::canonicalize) {
+        for input in options.node.list_files().chain([options.file.as_path()]) {
+            ensure!(!input.canonicalize().is_ok_and(|path| path == uri_path), "--save-uri would replace {input:?}");
+        }
     }
     let builder = options.listener.apply_to(options.node.create_builder(|_| ())?);
     run_node(builder, async |node| {
@@ -67,12 +65,13 @@ async fn serve_file(node: &Node, options: &Options, format: Format) -> Result<()
     }
     let printed_uri = options.save_uri.is_none().then_some(&uri);
     let (hash, length) = (description.hash, description.length);
-    match format {
-        Format::Json => print_line(&json!({ "uri": printed_uri, "hash": hash, "bytes": length }).to_string())?,
-        Format::Text => {
-            printed_uri.map(Uri::expose).iter().try_for_each(|text| print_line(text))?;
-            print_error_line(&format!("serving {:?}: {length} bytes with hash {hash}", options.file))?;
-        }
+    let text = match format {
+        Format::Json => Some(json!({ "uri": printed_uri, "hash": hash, "bytes": length }).to_string()),
+        Format::Text => printed_uri.map(Uri::expose),
+    };
+    text.iter().try_for_each(|text| print_line(text)).context(Failure::InvalidInput)?;
+    if format == Format::Text {
+        _ = print_error_line(&format!("serving {:?}: {length} bytes with hash {hash}", options.file));
     }
     node.wait_until_stopped().await;
     bail!("the node has stopped")

@@ -111,14 +111,11 @@ async fn show_samples(
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     for _ in 0..count {
         interval.tick().await;
-        match &mut sources[..] {
-            [source] => source.update().await?,
-            sources => sample::update_fleet(sources).await?,
-        }
+        sample::update_sources(&mut sources).await?;
         let own_peers = client.node.peers();
         show_view(match &sources[..] {
             _ if options.columns == Columns::Timings => View::Timings(TimingTable::new(sample::list_samples(&sources))),
-            [Source { latest: Some(sample), previous, .. }] => {
+            [Source { latest: Some(sample), previous, error: None, .. }] => {
                 View::Node(Table::new(sample, previous.as_ref(), options.sort))
             }
             _ => View::Fleet(Fleet::new(&sources, (client.node.id(), &own_peers), options.sort)),

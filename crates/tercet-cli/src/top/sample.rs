@@ -52,7 +52,7 @@ pub struct Source<'a> {
     administration: Option<AdministrationRef>,
     pub latest: Option<Sample>,
     pub previous: Option<Sample>,
-    /// Why the last update of a fleet did not replace `latest`.
+    /// Why the last update did not replace `latest`.
     pub error: Option<String>,
 }
 
@@ -61,10 +61,23 @@ impl<'a> Source<'a> {
         Self { client, target, administration: None, latest: None, previous: None, error: None }
     }
 
-    /// Takes a new sample, and keeps the previous one. It connects again if the reference has broken.
-    pub async fn update(&mut self) -> Result<()> {
+    /// Takes a new sample, and keeps the previous one. It connects again if the node has restarted.
+    async fn update(&mut self) -> Result<()> {
+        let was_connected = self.is_connected();
+        match self.take_sample().await {
+            Err(_) if was_connected && !self.is_connected() => self.take_sample().await,
+            result => result,
+        }
+    }
+
+    fn is_connected(&self) -> bool {
+        self.administration.as_ref().is_some_and(|reference| !matches!(reference.state(), ReferenceState::Broken(_)))
+    }
+
+    async fn take_sample(&mut self) -> Result<()> {
+        let is_connected = self.is_connected();
         let administration = match &mut self.administration {
-            Some(administration) if !matches!(administration.state(), ReferenceState::Broken(_)) => administration,
+            Some(administration) if is_connected => administration,
             slot => slot.insert(self.client.connect_to(self.target).await?.cast()),
         };
         let (name, health) = (administration.name(), administration.health());
@@ -84,9 +97,10 @@ pub fn list_samples<'a>(sources: &'a [Source<'_>]) -> impl Iterator<Item = (&'a 
 }
 
 /// Samples all nodes concurrently. It fails only if none has ever answered.
-pub async fn update_fleet(sources: &mut [Source<'_>]) -> Result<()> {
+pub async fn update_sources(sources: &mut [Source<'_>]) -> Result<()> {
+    let max_duration = if sources.len() > 1 { FLEET_SAMPLE_TIMEOUT } else { Duration::MAX };
     let updates = sources.iter_mut().map(async |source| {
-        let result = match timeout(FLEET_SAMPLE_TIMEOUT, source.update()).await {
+        let result = match timeout(max_duration, source.update()).await {
             Ok(result) => result,
             Err(_) => Err(anyhow!("no answer within {FLEET_SAMPLE_TIMEOUT:?}").context(Failure::NotServing)),
         };

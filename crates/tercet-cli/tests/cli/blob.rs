@@ -16,8 +16,8 @@ use tokio::sync::Notify;
 
 use crate::fixture::{Fixture, Output, wait_until};
 
-const LARGE_LENGTH: usize = 24 << 20;
-const BLOB_ARGUMENT: &str = r#"{"blob": {"$blob": "input"}}"#;
+pub const LARGE_LENGTH: usize = 24 << 20;
+pub const BLOB_ARGUMENT: &str = r#"{"blob": {"$blob": "input"}}"#;
 
 #[tercet::interface(concurrent)]
 trait Store {
@@ -30,6 +30,15 @@ trait Store {
     async fn keep(&self, blob: BlobRef, has_result: bool);
     async fn forward(&self, blob: BlobRef, store: StoreRef) -> Result<u64, String>;
     async fn get(&self) -> (StoreRef, BlobRef, ByteStream);
+    async fn keep_beside_log(&self, blob: BlobRef) -> ByteStream {
+        self.keep(blob, true).await;
+        b"log\n".to_vec().into()
+    }
+    async fn get_stalled_log(&self, blob: BlobRef) -> ByteStream {
+        drop(blob);
+        ByteStream::from_stream(futures_util::stream::pending())
+    }
+    async fn read_back(&self, blob: BlobRef) -> ByteStream;
 }
 
 #[derive(Clone)]
@@ -85,6 +94,10 @@ impl Store for FileStore {
         store.put(blob, None).await.map_err(|error| error.to_string())?
     }
 
+    async fn read_back(&self, blob: BlobRef) -> ByteStream {
+        self.blobs.fetch(&blob).to_bytes().await.unwrap().into()
+    }
+
     async fn get(&self) -> (StoreRef, BlobRef, ByteStream) {
         let blob = self.blobs.host_file(&self.path).await.unwrap();
         (StoreRef::new(self.blobs.node(), self.clone()), blob, b"log".to_vec().into())
@@ -98,13 +111,13 @@ fn publish_store(fixture: &Fixture, node: &Node, name: &str) {
     fixture.write_file(&format!("{name}.uri"), node.publish(name, &StoreRef::new(node, store)).unwrap().expose());
 }
 
-fn start_store() -> Fixture {
+pub fn start_store() -> Fixture {
     let fixture = Fixture::start();
     publish_store(&fixture, &fixture.node, "store");
     fixture
 }
 
-fn create_content(length: usize) -> String {
+pub fn create_content(length: usize) -> String {
     let mut content: String = (0..=length / 1000).map(|index| format!("{index:<999}\n")).collect();
     content.truncate(length);
     content
@@ -133,15 +146,15 @@ impl Drop for Host {
     }
 }
 
-fn stop_command(child: Child, signal: Signal) -> Output {
+pub fn stop_command(child: Child, signal: Signal) -> Output {
     kill_process(Pid::from_child(&child), signal).unwrap();
     Output::wait_for(child)
 }
 
 /// Its reads wait while `remaining_bytes` is too low.
-struct LimitedStorage {
+pub struct LimitedStorage {
     content: String,
-    remaining_bytes: AtomicU64,
+    pub remaining_bytes: AtomicU64,
 }
 
 impl Storage for LimitedStorage {
@@ -154,7 +167,7 @@ impl Storage for LimitedStorage {
 }
 
 /// Writes `blob.uri` for a blob whose host sends half of it.
-fn publish_limited_blob(fixture: &Fixture) -> (Blobs, Arc<LimitedStorage>) {
+pub fn publish_limited_blob(fixture: &Fixture) -> (Blobs, Arc<LimitedStorage>) {
     let remaining_bytes = AtomicU64::new(LARGE_LENGTH as u64 * 3 / 2);
     let storage = Arc::new(LimitedStorage { content: create_content(LARGE_LENGTH), remaining_bytes });
     let blobs = Blobs::new(&fixture.node, BlobConfig::default());
@@ -164,7 +177,7 @@ fn publish_limited_blob(fixture: &Fixture) -> (Blobs, Arc<LimitedStorage>) {
 }
 
 /// Returns the bytes that the partial files in the fixture's directory occupy.
-fn count_partial_bytes(fixture: &Fixture) -> u64 {
+pub fn count_partial_bytes(fixture: &Fixture) -> u64 {
     let directory = fixture.get_path(&format!(".tercet-partial-{}", rustix::process::geteuid().as_raw()));
     let files = fs::read_dir(directory).into_iter().flatten().flatten().flat_map(|entry| entry.metadata());
     files.map(|metadata| std::os::unix::fs::MetadataExt::blocks(&metadata) * 512).sum()
@@ -211,6 +224,8 @@ fn refuse_invalid_input_and_keep_the_existing_file() {
     host_file(&["missing"]).expect_failure(2, "missing");
     host_file(&["."]).expect_failure(2, "not a regular file");
     host_file(&["input", "--save-uri", "./input"]).expect_failure(2, "would replace");
+    host_file(&["input", "--key", "host.key", "--save-uri", "host.key"]).expect_failure(2, "would replace");
+    host_file(&["input", "--save-uri", "host.key"]).expect_failure(2, "is a key file");
     fixture.run_command(&["host", "input"]).expect_failure(2, "--listen");
     fixture.call_service(&["echo", r#"{"value": {"$blob": "-"}}"#]).expect_failure(2, "regular file");
 
@@ -271,6 +286,25 @@ fn listening_fetch_serves_a_later_one() {
     stop_command(child, Signal::INT).expect_text();
     output.expect_text();
     assert!(fixture.read_file("second") == storage.content);
+}
+
+#[test]
+fn fetch_without_listen_offers_its_copy_to_no_peer() {
+    let fixture = Fixture::start();
+    let (_blobs, storage) = publish_limited_blob(&fixture);
+    let uri = tercet::Uri::load(fixture.get_path("blob.uri")).unwrap();
+    let peer = fixture.runtime.block_on(Node::bind("127.0.0.1:0")).unwrap();
+    let peer_blobs = Blobs::new(&peer, BlobConfig::default());
+    fixture.runtime.spawn(peer_blobs.fetch_uri(&uri).to_bytes());
+    wait_until(|| peer_blobs.statistics().received_bytes >= LARGE_LENGTH as u64 / 4);
+    let child = fixture.spawn_command(&["fetch", "@blob.uri", "-o", "output"]);
+    // The command would give its source to the peer before its first read there.
+    wait_until(|| peer_blobs.statistics().sent_bytes >= 1 << 20);
+    let sessions = peer.peers().into_iter().filter(|session| session.node_id != fixture.node.id());
+    let source_counts = Vec::from_iter(sessions.map(|session| session.held_reference_count));
+    storage.remaining_bytes.store(u64::MAX, Ordering::SeqCst);
+    Output::wait_for(child).expect_text();
+    assert_eq!(source_counts, [0]);
 }
 
 #[test]

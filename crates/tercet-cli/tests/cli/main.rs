@@ -4,6 +4,7 @@
 mod address;
 mod blob;
 mod call;
+mod exit_status;
 mod fixture;
 mod fleet;
 #[path = "../../../tercet/tests/support/memory_directory.rs"]
