@@ -57,6 +57,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [deposit-free-certificates](decisions/handoffs/deposit-free-certificates.md) | A gift is a MAC under the giver's session key, and costs the host nothing until it is redeemed. |
 | [drain](decisions/handoffs/drain.md) | Givers report checkpoints of count and expiry, so a drain waits only for valid certificates. |
 | [dropped-calls](decisions/handoffs/dropped-calls.md) | Expired calls are dropped, and a gift behind a drop that its giver did not know of fails. |
+| [end-of-an-instance](decisions/handoffs/end-of-an-instance.md) | Only the return of a handler or a loader ends its work. The node never drops the future of a load or of a persistent handler. If a runtime does, the key and the state directory stay claimed until the process exits. A shutdown aborts the other handlers after 0.5 s, so that their objects are dropped. |
 | [inherent-limits](decisions/handoffs/inherent-limits.md) | Snapshots, a suspect caller's results, leaked URIs and idle holders have limits that no fix removes. |
 | [late-timeouts](decisions/handoffs/late-timeouts.md) | A timeout that the program sets is a fixed deadline. A starved driver bounds its reads by time, and waits for one slow pass. |
 | [lying-givers](decisions/handoffs/lying-givers.md) | Only a callee's proof lets a recipient send a call again. |
@@ -271,6 +272,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [gift-after-paused-handshake](bugs/certificates-drain/gift-after-paused-handshake.md) | A gift ended early if its giver had read its host's clock late |
 | [gift-to-itself](bugs/certificates-drain/gift-to-itself.md) | An admitted worker was refused when it passed its gift to its own object |
 | [handoff-after-shutdown](bugs/certificates-drain/handoff-after-shutdown.md) | A handoff and a local call outlived their node |
+| [interrupted-handler-at-exit](bugs/certificates-drain/interrupted-handler-at-exit.md) | One interrupted handler loses its object's buffered writes |
 | [late-lifetime](bugs/certificates-drain/late-lifetime.md) | A gift outlived its grant while it waited at its giver |
 | [objects-at-shutdown](bugs/certificates-drain/objects-at-shutdown.md) | `shutdown` returned before the objects were dropped |
 | [promise-gift-after-shutdown](bugs/certificates-drain/promise-gift-after-shutdown.md) | The gift of a resolved promise failed after its giver's clean shutdown |
@@ -580,9 +582,12 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Symptom |
 |---|---|
+| [blocking-job-after-takeover](bugs/restarts/blocking-job-after-takeover.md) | A predecessor's blocking job overwrites a write that its successor has confirmed |
+| [eviction-panic](bugs/restarts/eviction-panic.md) | A remote eviction on a full disk aborts its node |
 | [own-certificates](bugs/restarts/own-certificates.md) | A host's own certificates did not survive its planned restart |
 | [pause-test-under-load](bugs/restarts/pause-test-under-load.md) | The test that pauses a takeover failed under load |
 | [port-held-by-a-child](bugs/restarts/port-held-by-a-child.md) | A node could not listen on the address of one that had just shut down |
+| [restriction-of-a-persistent-object](bugs/restarts/restriction-of-a-persistent-object.md) | `host_persistent` and the loader discard a grant and a revoker |
 | [second-successor](bugs/restarts/second-successor.md) | A second successor took the lock from the one that had the sockets |
 | [silent-successor](bugs/restarts/silent-successor.md) | Silent connections to the handover socket delayed a restart |
 

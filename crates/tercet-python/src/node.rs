@@ -136,7 +136,9 @@ impl NativeNode {
 
     fn host_persistent(&self, key: &str, reference: &Reference) -> PyResult<Reference> {
         match self.inner.get()?.host_persistent(parse_object_key(key)?, reference.clone_inner()?) {
-            Err(error @ (ReferenceError::NoStateDirectory | ReferenceError::NotLocal)) => Err(to_value_error(error)),
+            Err(error @ (ReferenceError::NoStateDirectory | ReferenceError::NotLocal | ReferenceError::Restricted)) => {
+                Err(to_value_error(error))
+            }
             result => Ok(result.map_err(Error::Reference)?.into()),
         }
     }

@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 use tercet_proto::Phase;
 
 use crate::node::WeakNode;
-use crate::{Node, NodeId, PeerStatistics, ReferenceError, Statistics, Uri};
+use crate::object::{Handler, encode_result, host_object};
+use crate::persistence::find_hosted_object;
+use crate::{Node, NodeId, PeerStatistics, Reference, ReferenceError, Remote, RequestError, Statistics, Uri};
 
 /// Whether a node can take more work, as returned by [`Node::check_health`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
@@ -68,17 +70,35 @@ impl Administration for WeakNode {
         self.upgrade().peers()
     }
 
-    async fn evict(&self, node_id: NodeId) -> usize {
-        // The method has no error, and the caller must not take the eviction for durable.
-        self.upgrade()
-            .evict_durably(node_id)
-            .await
-            .unwrap_or_else(|error| panic!("the eviction is not durable: {error}"))
+    async fn evict(&self, _: NodeId) -> usize {
+        unreachable!("`host_administration` answers this method")
     }
 
     async fn health(&self) -> Health {
         self.upgrade().check_health()
     }
+}
+
+/// The result of `evict` has no error, and its caller must not take a failed write for durable. So the call itself fails.
+fn host_administration(node: &Node) -> Result<Reference, ReferenceError> {
+    #[derive(Deserialize)]
+    struct Arguments {
+        node_id: NodeId,
+    }
+    let (weak_node, object) = (node.downgrade(), AdministrationRef::new(node, node.downgrade()));
+    let object = find_hosted_object(node, object.as_reference())?;
+    Ok(host_object(node, AdministrationRef::__SUMMARY.into(), move |mut call| {
+        if call.method != "evict" {
+            return object.select_handler(call);
+        }
+        let (Arguments { node_id }, node) = (call.decode_arguments(|name| name == "node_id")?, weak_node.upgrade());
+        Ok(Handler::new(false, async move {
+            match node.evict_durably(node_id).await {
+                Ok(session_count) => encode_result(&session_count, false),
+                Err(error) => Err(RequestError::HandlerPanicked(format!("the eviction is not durable: {error}"))),
+            }
+        }))
+    }))
 }
 
 impl Node {
@@ -143,6 +163,6 @@ impl Node {
     /// # Ok(()) });
     /// ```
     pub fn publish_administration(&self, name: &str) -> Result<Uri, ReferenceError> {
-        self.publish(name, &AdministrationRef::new(self, self.downgrade()))
+        self.publish(name, &host_administration(self)?)
     }
 }

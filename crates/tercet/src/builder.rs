@@ -194,8 +194,9 @@ impl NodeBuilder {
     /// return their [`Reference`](crate::Reference)s.
     ///
     /// It runs when a holder restores a reference, possibly before [`start`](Self::start) has returned, and for
-    /// [`Node::load_persistent`]. It never runs while the key has an instance. An error, a panic or a wait beyond
-    /// [`Config::call_timeout`] leaves the waiting references `Restoring`: their holders try again, until their tokens expire.
+    /// [`Node::load_persistent`]. It never runs while the key has an instance or another load. An error, a panic, a reference
+    /// with a restriction or a wait beyond [`Config::call_timeout`] leaves the waiting references `Restoring`: their holders try
+    /// again, until their tokens expire. The node never cancels a load, so a loader needs timeouts for its own waits.
     pub fn object_loader<F, R, E>(self, load: impl Fn(Node, ObjectKey) -> F + Send + Sync + 'static) -> Self
     where
         F: Future<Output = Result<Option<R>, E>> + Send + 'static,

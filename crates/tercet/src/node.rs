@@ -176,8 +176,9 @@ impl Node {
     /// its sockets. It logs a warning if that interrupts anything. A handler must spawn this future, since the shutdown
     /// waits for the handler.
     ///
-    /// An interrupted handler keeps its object until it returns or the runtime is dropped, which [`std::process::exit`]
-    /// skips. A destructor that is already running gets the rest of the timeout, and at least 1 s.
+    /// An interrupted handler is [cancelled](crate::Context::cancelled), and its future is dropped unless it returns within
+    /// 0.5 s. Destructors get the rest of the timeout, and at least 1 s. Two kinds of handlers keep running, and keep their
+    /// objects: one that blocks its thread, and one of a [persistent object](Self::host_persistent).
     pub async fn shutdown(&self) {
         self.shutdown_within(self.config().shutdown_timeout).await;
     }

@@ -101,6 +101,21 @@ impl HostedObject {
         self.dispatch.get_claims().get_or_init(Box::default).lock().push(claim);
     }
 
+    pub(crate) fn is_persistent(&self) -> bool {
+        self.dispatch.get_claims().get().is_some()
+    }
+
+    /// Keeps the object's keys and the state directory until the process exits. Call it if a handler is dropped before its
+    /// end, since a blocking job or a thread that it awaited may still run.
+    pub(crate) fn leak_claims(&self) {
+        self.dispatch.get_claims().get().inspect(|claims| claims.lock().drain(..).for_each(std::mem::forget));
+    }
+
+    /// Selects the object's own handler, for an object that wraps it.
+    pub(crate) fn select_handler(&self, call: IncomingCall<'_>) -> Result<Handler, RequestError> {
+        self.dispatch.select_handler(call)
+    }
+
     pub(crate) fn interface_name(&self) -> &str {
         self.summary.name()
     }

@@ -17,7 +17,8 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::driver::{
-    ClassScheduler, ConnectionState, Executor, Gates, Handlers, Mailbox, NodeLoad, ObjectTable, deliver_final_events,
+    ClassScheduler, ConnectionState, Executor, Gates, Handlers, Mailbox, NodeLoad, ObjectTable, RunningWork,
+    deliver_final_events,
 };
 use crate::log_writer::write_on_thread;
 use crate::node::WeakNode;
@@ -40,6 +41,7 @@ pub(crate) struct Shared {
     pub blocked_driver_count: AtomicUsize,
     /// Has a receiver for each object that a dispatcher is dropping.
     pub running_destructors: watch::Sender<()>,
+    pub running_work: RunningWork,
     pub gates: Arc<Gates>,
     pub chunk_releaser: ChunkReleaser,
     /// Notified when the connection pool has room again.
@@ -110,6 +112,7 @@ impl Shared {
                 is_starved: AtomicBool::default(),
                 blocked_driver_count: AtomicUsize::default(),
                 running_destructors: watch::Sender::new(()),
+                running_work: RunningWork::default(),
                 gates: gates.clone(),
                 chunk_releaser: ChunkReleaser::default(),
                 accept_ready: Notify::new(),

@@ -112,6 +112,12 @@ define_error! {
         /// Only a node with a state directory can host a persistent object.
         #[error("the node was started without `state_directory`")]
         36 => NoStateDirectory,
+        /// An object can become persistent only through a reference without restrictions.
+        #[error(
+            "the reference has a grant, a revoker or a traffic class, which its key cannot keep; \
+             restrict the result of `host_persistent` or `load_persistent` instead"
+        )]
+        37 => Restricted,
         /// The host lacks the traffic class, or the giver's publication does not list it.
         #[error(
             "cannot select traffic class {class:?}: the host's `traffic_classes` and the giver's publication allow \

@@ -48,6 +48,10 @@ impl Rights {
         self.restrictions.as_ref().map_or(Ok(()), |own| own.grant.check_method(method))
     }
 
+    pub fn is_restricted(&self) -> bool {
+        self.restrictions.is_some() || self.expiry < Time::MAX
+    }
+
     pub fn allows_onward_gifts(&self) -> bool {
         self.restrictions.as_ref().is_none_or(|own| own.grant.allows_onward_gifts())
     }

@@ -4,13 +4,16 @@
 
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use tercet_proto::{MethodName, Request, RequestId, Time, log_limited};
 
+use super::WorkGuard;
 use super::event::Notification;
 use super::throttled::poll_reply_capacity;
 use crate::context::CallLifetime;
@@ -29,6 +32,15 @@ struct Invocation {
     object: Arc<HostedObject>,
     method: MethodName,
     caller: NodeId,
+}
+
+/// A handler that has started to wait. The fields are dropped in order.
+struct SuspendedHandler {
+    /// Absent once it has returned.
+    future: Option<HandlerFuture>,
+    invocation: Invocation,
+    /// Absent if another executor runs the method, since dropping the future would not end that.
+    work: Option<WorkGuard>,
 }
 
 /// Polls the handler of `request` for the first time. Returns the lock under which it has recorded the outcome, and the time.
@@ -59,7 +71,8 @@ pub(super) fn start_request<'a>(
                     if handler.is_concurrent {
                         state.endpoint.request(id).unblock_queue();
                     }
-                    let task = invocation.run_handler(node.clone(), handler.future);
+                    let work = (!invocation.object.defers_start).then(|| shared.running_work.register_work(true));
+                    let task = SuspendedHandler { future: Some(handler.future), invocation, work }.run(node.clone());
                     notifications.push(Notification::SpawnHandler(Box::pin(task)));
                     return (state, now);
                 }
@@ -88,20 +101,32 @@ pub(super) fn drop_object(object: Arc<HostedObject>) {
     _ = catch_panic(|| drop(object));
 }
 
-impl Invocation {
-    /// Polls a suspended handler to its end, and sends its reply.
-    async fn run_handler(self, node: Node, mut future: HandlerFuture) {
-        let (shared, id) = (node.shared(), self.id);
-        let result = poll_fn(|context| {
-            if shared.has_reply_backlog.load(Relaxed) {
-                ready!(poll_reply_capacity(&node, id, !self.object.defers_start, context.waker()));
+impl SuspendedHandler {
+    /// Polls the handler to its end and sends its reply, unless a stopped node aborts it.
+    async fn run(mut self, node: Node) {
+        let (shared, id) = (node.shared(), self.invocation.id);
+        let result = {
+            let Self { future, invocation, work } = &mut self;
+            let mut result = poll_fn(|context| {
+                if shared.has_reply_backlog.load(Relaxed) {
+                    ready!(poll_reply_capacity(&node, id, !invocation.object.defers_start, context.waker()));
+                }
+                let (start, _caller_scope) = (shared.runtime.now(), Caller::new(shared, invocation.caller, id).enter());
+                let result = invocation.poll_handler(&node, future.as_mut().expect("it has not returned"), context);
+                invocation.check_duration(&node, start);
+                result
+            });
+            match (select(&mut result, pin!(shared.running_work.wait_for_abort())).await, work) {
+                (Either::Left((result, _)), _) => result,
+                (Either::Right(_), Some(_)) if !invocation.object.is_persistent() => return,
+                // Its object has stored what it confirmed, and only its return can unlock the state directory.
+                (Either::Right((_, result)), work) => {
+                    work.iter_mut().for_each(WorkGuard::refuse_abort);
+                    result.await
+                }
             }
-            let (start, _caller_scope) = (shared.runtime.now(), Caller::new(shared, self.caller, id).enter());
-            let result = self.poll_handler(&node, &mut future, context);
-            self.check_duration(&node, start);
-            result
-        })
-        .await;
+        };
+        self.future = None;
         drop(self);
         let attachments = shared.update(|state| {
             let attachments = finish_request(state, id, result);
@@ -113,7 +138,17 @@ impl Invocation {
             attachments.start_streams(shared);
         }
     }
+}
 
+impl Drop for SuspendedHandler {
+    fn drop(&mut self) {
+        if self.future.is_some() {
+            self.invocation.object.leak_claims();
+        }
+    }
+}
+
+impl Invocation {
     #[inline]
     fn poll_handler(&self, node: &Node, future: &mut HandlerFuture, context: &mut Context<'_>) -> Poll<HandlerResult> {
         let prepare_gifts = |result: HandlerResult| {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::{join, join_all, select};
+use futures_util::future::{join, join_all, join3, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tercet_proto::{Endpoint, Phase, log_line};
 use tokio::sync::{Notify, Semaphore, SetOnce};
@@ -28,6 +28,8 @@ use crate::{Node, Statistics};
 
 /// More than the datagrams that a driver sends between two turns of other tasks.
 const MAX_ERRORS_PER_TURN: usize = 4096;
+/// A stopped node gives its cancelled handlers and its loads this long to return.
+const CANCELLATION_TIMEOUT: Duration = Duration::from_millis(500);
 /// A shutdown waits this long for running destructors, even if its calls have used up its timeout.
 const MIN_DESTRUCTOR_TIMEOUT: Duration = Duration::from_secs(1);
 const SOCKET_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -217,13 +219,15 @@ impl Supervisor {
         self.shutdown_deadline.get().map_or(min_deadline, |&deadline| deadline.max(min_deadline))
     }
 
-    /// Waits for the destructors that replaced drivers and helpers still run, and for the last write to the state directory.
+    /// Aborts the interrupted handlers that do not return, and waits for the destructors of their objects. Also waits for those
+    /// that replaced drivers and helpers still run, and for the last write to the state directory.
     async fn wait_for_destructors(&self, log_task: Option<JoinHandle<()>>) {
-        let deadline = self.compute_destructor_deadline();
+        let work = join_all(self.partitions.iter().map(|shared| shared.running_work.wait_until_ended()));
+        self.shutdown_interrupted.run_until_cancelled(tokio::time::timeout(CANCELLATION_TIMEOUT, work)).await;
+        let aborts = join_all(self.partitions.iter().map(|shared| shared.running_work.abort_work()));
         let destructors = join_all(self.partitions.iter().map(|shared| shared.running_destructors.closed()));
-        self.shutdown_interrupted
-            .run_until_cancelled(tokio::time::timeout_at(deadline, join(destructors, join_all(log_task))))
-            .await;
+        let (deadline, ends) = (self.compute_destructor_deadline(), join3(aborts, destructors, join_all(log_task)));
+        self.shutdown_interrupted.run_until_cancelled(tokio::time::timeout_at(deadline, ends)).await;
     }
 
     /// Ends everything that still waits.

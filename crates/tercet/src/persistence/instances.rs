@@ -2,7 +2,7 @@
 //!
 //! The table is locked last, after a partition, and nothing of the application is dropped meanwhile.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, hash_map};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -12,8 +12,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::LockedDirectory;
 use crate::object::HostedObject;
+use crate::reference::ReferenceOptions;
 use crate::shared::State;
-use crate::{Node, ObjectKey, Reference, ReferenceError};
+use crate::{Grant, Node, ObjectKey, Reference, ReferenceError};
 
 /// Holds the loaded object until all waiters have seen it. `None` means that they must look the key up again.
 pub(super) type LoadResult = SetOnce<Result<Option<Reference>, ReferenceError>>;
@@ -22,9 +23,12 @@ pub(super) type LoadResult = SetOnce<Result<Option<Reference>, ReferenceError>>;
 #[derive(Default)]
 pub(super) struct Instances(Mutex<HashMap<ObjectKey, Entry>>);
 
+/// It exists until every load and instance of its key has ended.
 struct Entry {
-    /// That of the entry's [`Claim`].
-    released: Arc<CancellationToken>,
+    /// More than one if the application has hosted the key during a load or a destructor.
+    claim_count: usize,
+    /// Cancelled once the entry is removed.
+    released: CancellationToken,
     stage: Stage,
 }
 
@@ -38,25 +42,18 @@ enum Stage {
 pub(crate) struct Claim {
     instances: Arc<Instances>,
     key: ObjectKey,
-    released: Arc<CancellationToken>,
-    /// It was entered for a load, whose result is stale once another instance has replaced it.
-    is_load: bool,
     _directory: Arc<LockedDirectory>,
 }
 
 pub(super) enum Lookup {
     Loaded(Reference),
     Loading(Arc<LoadResult>),
-    /// The instance's destructor is running, which may still change what the loader reads.
-    Unloading(Arc<CancellationToken>),
+    /// A destructor or a stale load is running, which may still change what the loader reads.
+    Unloading(CancellationToken),
     Absent,
 }
 
 impl Instances {
-    pub(super) fn create_claim(self: &Arc<Self>, key: ObjectKey, directory: Arc<LockedDirectory>) -> Claim {
-        Claim { instances: self.clone(), key, released: Arc::default(), is_load: false, _directory: directory }
-    }
-
     pub fn find_instance(&self, node: &Node, key: &ObjectKey) -> Result<Lookup, ReferenceError> {
         let (mut kept, mut lookup) = (None, Lookup::Absent);
         let id = node.shared().update(|state| {
@@ -71,47 +68,59 @@ impl Instances {
         Ok(id.transpose()?.map_or(lookup, |id| Lookup::Loaded(Reference::new(node, id))))
     }
 
-    /// Returns whether the key was absent, and now waits for `result`.
-    pub fn start_load(&self, claim: &mut Claim, result: &Arc<LoadResult>) -> bool {
-        let entry = Entry { released: claim.released.clone(), stage: Stage::Loading(Arc::downgrade(result)) };
+    /// Returns the claim of a load, if `key` was absent. The key then waits for `result`.
+    pub fn start_load(
+        self: &Arc<Self>,
+        key: &ObjectKey,
+        directory: &Arc<LockedDirectory>,
+        result: &Arc<LoadResult>,
+    ) -> Option<Claim> {
         let mut entries = self.0.lock();
-        claim.is_load = claim.owns(entries.entry(claim.key.clone()).or_insert(entry));
-        claim.is_load
+        if entries.contains_key(key) {
+            return None;
+        }
+        let entry = entries.entry(key.clone()).insert_entry(Entry::new(Arc::downgrade(result))).into_mut();
+        Some(self.add_claim(entry, key, directory))
     }
 
-    /// Makes `hosted` the instance of the claim's key, unless the key has one. Returns a new reference to that instance.
-    pub fn install(&self, node: &Node, claim: Claim, hosted: Arc<HostedObject>) -> Result<Reference, ReferenceError> {
-        let reference = self.try_install(node, claim, hosted)?;
-        Ok(reference.expect("only the claim of a load can be stale"))
-    }
-
-    /// Like [`Self::install`], but returns `None` for a load whose key has had another instance meanwhile.
-    pub fn try_install(
-        &self,
+    /// Makes `hosted` the instance of `key`, unless the key has one, and returns a new reference to that instance. Returns
+    /// `None` for a load whose key has had another instance meanwhile.
+    pub fn install(
+        self: &Arc<Self>,
         node: &Node,
-        claim: Claim,
+        key: &ObjectKey,
+        directory: &Arc<LockedDirectory>,
+        is_load: bool,
         hosted: Arc<HostedObject>,
     ) -> Result<Option<Reference>, ReferenceError> {
-        let (key, released, is_load) = (claim.key.clone(), claim.released.clone(), claim.is_load);
-        let (mut claim, mut kept) = (Some(claim), None);
+        let mut kept = None;
         let id = node.shared().update(|state| {
             let mut entries = self.0.lock();
-            if let Some(id) = entries.get_mut(&key).and_then(|entry| entry.reopen_object(state, &key, &mut kept)) {
+            let entry = entries.entry(key.clone()).or_insert_with(|| Entry::new(Weak::new()));
+            if let Some(id) = entry.reopen_object(state, key, &mut kept) {
                 return Some(id);
             }
-            if is_load && entries.get(&key).is_none_or(|entry| !Arc::ptr_eq(&entry.released, &released)) {
+            if is_load && matches!(entry.stage, Stage::Loaded { .. }) {
                 return None;
             }
-            claim.take().into_iter().for_each(|claim| hosted.attach_claim(claim));
-            let stage = Stage::Loaded { hosted: Arc::downgrade(&hosted), object: WeakObject::default() };
-            let entry = entries.entry(key.clone()).insert_entry(Entry { released, stage }).into_mut();
-            entry.reopen_object(state, &key, &mut kept)
+            hosted.attach_claim(self.add_claim(entry, key, directory));
+            entry.stage = Stage::Loaded { hosted: Arc::downgrade(&hosted), object: WeakObject::default() };
+            entry.reopen_object(state, key, &mut kept)
         });
         Ok(id.transpose()?.map(|id| Reference::new(node, id)))
+    }
+
+    fn add_claim(self: &Arc<Self>, entry: &mut Entry, key: &ObjectKey, directory: &Arc<LockedDirectory>) -> Claim {
+        entry.claim_count += 1;
+        Claim { instances: self.clone(), key: key.clone(), _directory: directory.clone() }
     }
 }
 
 impl Entry {
+    fn new(result: Weak<LoadResult>) -> Self {
+        Self { claim_count: 0, released: CancellationToken::new(), stage: Stage::Loading(result) }
+    }
+
     /// Returns a new reference if the instance is alive. The caller drops `kept` without a lock.
     fn reopen_object(
         &mut self,
@@ -134,28 +143,31 @@ impl Entry {
     }
 }
 
-impl Claim {
-    fn owns(&self, entry: &Entry) -> bool {
-        Arc::ptr_eq(&self.released, &entry.released)
-    }
-}
-
 impl Drop for Claim {
     fn drop(&mut self) {
         let mut entries = self.instances.0.lock();
-        if entries.get(&self.key).is_some_and(|entry| self.owns(entry)) {
-            entries.remove(&self.key);
-        }
+        let hash_map::Entry::Occupied(mut entry) = entries.entry(self.key.clone()) else { return };
+        entry.get_mut().claim_count -= 1;
+        let removed = (entry.get().claim_count == 0).then(|| entry.remove());
         drop(entries);
-        self.released.cancel();
+        removed.inspect(|entry| entry.released.cancel());
     }
 }
 
-pub(super) fn find_hosted_object(node: &Node, reference: &Reference) -> Result<Arc<HostedObject>, ReferenceError> {
+/// Returns the object of an unrestricted local reference. Every reference from its key is unrestricted, so a restriction would
+/// be lost.
+pub(crate) fn find_hosted_object(node: &Node, reference: &Reference) -> Result<Arc<HostedObject>, ReferenceError> {
     let mut state = reference.node().shared().lock();
     if let std::task::Poll::Ready(Err(error)) = state.endpoint.reference(reference.id()).poll_ready() {
         return Err(error);
     }
-    let id = state.endpoint.find_local_object(reference.id()).filter(|_| reference.is_held_by(node));
-    id.and_then(|id| state.objects.find(id)).ok_or(ReferenceError::NotLocal)
+    if !reference.is_held_by(node) {
+        return Err(ReferenceError::NotLocal);
+    }
+    let id = state.endpoint.find_unrestricted_object(reference.id())?;
+    let ReferenceOptions { grant, revokers, classes, .. } = reference.options();
+    if *grant != Grant::default() || !revokers.is_empty() || classes.is_some() {
+        return Err(ReferenceError::Restricted);
+    }
+    state.objects.find(id).ok_or(ReferenceError::NotLocal)
 }

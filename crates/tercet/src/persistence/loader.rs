@@ -5,11 +5,13 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use futures_util::FutureExt;
+use scopeguard::ScopeGuard;
 use tercet_proto::{RestoreRequest, log_limited};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Persistence;
 use super::instances::{Claim, LoadResult, Lookup, find_hosted_object};
+use crate::driver::WorkGuard;
 use crate::object::convert_panic;
 use crate::platform::BoxFuture;
 use crate::{Node, NodeId, ObjectKey, Reference, ReferenceError, Remote, SessionError};
@@ -36,17 +38,18 @@ impl ObjectLoader {
     }
 
     async fn load_object(&self, node: &Node, key: &ObjectKey) -> Result<Reference, ReferenceError> {
-        let timeout = node.config().call_timeout;
-        let load = AssertUnwindSafe(async { self.0(node.clone(), key.clone()).await }).catch_unwind();
-        let cause = match tokio::time::timeout(timeout, load).await {
-            Ok(Ok(Ok(object))) => return object.ok_or(ReferenceError::ObjectNotFound),
-            Ok(Ok(Err(cause))) => cause,
-            Ok(Err(payload)) => convert_panic(payload).to_string(),
-            Err(_) => format!("the object loader did not return within call_timeout = {timeout:?}"),
+        let cause = match AssertUnwindSafe(async { self.0(node.clone(), key.clone()).await }).catch_unwind().await {
+            Ok(Ok(object)) => return object.ok_or(ReferenceError::ObjectNotFound),
+            Ok(Err(cause)) => cause,
+            Err(payload) => convert_panic(payload).to_string(),
         };
-        node.shared().write_log(|| log_limited!(WARN, ?key, cause, "cannot load a persistent object"));
-        Err(ReferenceError::LoadFailed(cause))
+        Err(report_failure(node, key, cause))
     }
+}
+
+fn report_failure(node: &Node, key: &ObjectKey, cause: String) -> ReferenceError {
+    node.shared().write_log(|| log_limited!(WARN, ?key, cause, "cannot load a persistent object"));
+    ReferenceError::LoadFailed(cause)
 }
 
 /// Answers a holder's valid token.
@@ -72,8 +75,8 @@ impl Persistence {
                 Lookup::Loaded(reference) => return Ok(reference),
                 Lookup::Loading(result) => result,
                 Lookup::Unloading(released) => {
-                    drop(resources);
-                    released.cancelled().await;
+                    drop((resources, permit.take()));
+                    self.wait_for_key(node, key, released.cancelled()).await?;
                     continue;
                 }
                 Lookup::Absent if let (Some(holder), None) = (holder, &permit) => {
@@ -83,21 +86,28 @@ impl Persistence {
                 }
                 Lookup::Absent => {
                     let loader = resources.loader.clone().ok_or(ReferenceError::ObjectNotFound)?;
-                    let mut claim = self.instances.create_claim(key.clone(), resources.directory.clone());
                     let result = Arc::default();
-                    if !self.instances.start_load(&mut claim, &result) {
-                        continue;
-                    }
-                    // The load continues if this future is dropped, since others may wait for it.
-                    let load = Load { node: node.clone(), key: key.clone(), claim, _permit: permit.take() };
+                    let Some(claim) = self.instances.start_load(key, &resources.directory, &result) else { continue };
+                    // The load continues if this future is dropped or times out, since only its end frees the key.
+                    let _work = node.shared().running_work.register_work(false);
+                    let load = Load { node: node.clone(), key: key.clone(), claim, _permit: permit.take(), _work };
                     node.shared().runtime.spawn(load.run(self.clone(), loader, result.clone()));
                     result
                 }
             };
             drop((resources, permit.take()));
-            let result = self.closed.run_until_cancelled(result.wait()).await.cloned();
-            _loaded_object = result.unwrap_or(Ok(None))?;
+            _loaded_object = self.wait_for_key(node, key, result.wait()).await?.clone()?;
         }
+    }
+
+    /// Awaits the `end` of a load or a destructor, for up to `call_timeout`.
+    async fn wait_for_key<F: Future>(&self, node: &Node, key: &ObjectKey, end: F) -> Result<F::Output, ReferenceError> {
+        let timeout = node.config().call_timeout;
+        let result = self.closed.run_until_cancelled(tokio::time::timeout(timeout, end)).await;
+        result.ok_or(ReferenceError::Session(SessionError::LocalShutdown))?.map_err(|_| {
+            let cause = format!("the object's loader or destructor still runs after call_timeout = {timeout:?}");
+            report_failure(node, key, cause)
+        })
     }
 }
 
@@ -106,15 +116,24 @@ struct Load {
     key: ObjectKey,
     claim: Claim,
     _permit: Option<OwnedSemaphorePermit>,
+    _work: WorkGuard,
 }
 
 impl Load {
     async fn run(self, persistence: Arc<Persistence>, loader: ObjectLoader, result: Arc<LoadResult>) {
-        let Self { node, key, claim, _permit } = self;
-        let loaded = persistence.closed.run_until_cancelled(loader.load_object(&node, &key)).await;
-        let installed = loaded
-            .unwrap_or(Err(ReferenceError::Session(SessionError::LocalShutdown)))
-            .and_then(|object| persistence.instances.try_install(&node, claim, find_hosted_object(&node, &object)?));
+        let Self { node, key, claim, _permit, _work } = self;
+        // If the runtime drops the loader, a blocking job or a thread that it awaited may still run.
+        let claim = scopeguard::guard(claim, std::mem::forget);
+        let loaded = loader.load_object(&node, &key).await;
+        let claim = ScopeGuard::into_inner(claim);
+        let installed = loaded.and_then(|object| {
+            let hosted = find_hosted_object(&node, &object).map_err(|error| match error {
+                ReferenceError::Restricted => report_failure(&node, &key, error.to_string()),
+                error => error,
+            })?;
+            persistence.instances.install(&node, &key, &persistence.get_resources()?.directory, true, hosted)
+        });
+        drop(claim);
         _ = result.set(installed);
     }
 }

@@ -21,8 +21,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::handover::{Handover, Successor, Successors};
 use self::input_gate::InputGate;
-pub(crate) use self::instances::Claim;
 use self::instances::Instances;
+pub(crate) use self::instances::{Claim, find_hosted_object};
 use self::load_permits::LoadPermits;
 pub(crate) use self::loader::{ObjectLoader, restore_reference};
 use self::log_task::LogStatus;
@@ -93,12 +93,14 @@ impl Node {
     /// # Errors
     ///
     /// Returns [`ReferenceError::NoStateDirectory`] without a state directory, and [`ReferenceError::NotLocal`] if another
-    /// node hosts `object` or holds that reference.
+    /// node hosts `object` or holds that reference. Returns [`ReferenceError::Restricted`] if `object` has a grant, a revoker
+    /// or a traffic class: apply those to the result.
     pub fn host_persistent<R: Remote>(&self, key: ObjectKey, object: R) -> Result<R, ReferenceError> {
         let persistence = self.get_persistence()?;
-        let hosted = instances::find_hosted_object(self, object.as_reference())?;
-        let claim = persistence.instances.create_claim(key, persistence.get_resources()?.directory);
-        persistence.instances.install(self, claim, hosted).map(R::from_reference)
+        let hosted = find_hosted_object(self, object.as_reference())?;
+        let directory = persistence.get_resources()?.directory;
+        let reference = persistence.instances.install(self, &key, &directory, false, hosted)?;
+        Ok(R::from_reference(reference.expect("only a load can be stale")))
     }
 
     /// Returns a new reference to the persistent object with `key`, and calls the
@@ -126,6 +128,13 @@ impl Node {
             }
             Ok(session_count)
         }
+    }
+
+    /// Returns a value that keeps the state directory locked, unless the node has stopped. For the Python package, whose
+    /// methods can outlive their replies.
+    #[doc(hidden)]
+    pub fn hold_state_directory(&self) -> Option<impl Send + Sync + use<>> {
+        Some(self.get_persistence().ok()?.get_resources().ok()?.directory)
     }
 
     /// Also returns the sequence of the eviction in the log.
@@ -215,7 +224,7 @@ impl Persistence {
         self.spawn_log_task(shared)
     }
 
-    /// Ends the loads, and lets the log's task end after its last write.
+    /// Ends the waits for loads, and lets the log's task end after its last write.
     pub fn close(&self) {
         self.successors.descriptors.lock().clear();
         drop(self.take_restart());

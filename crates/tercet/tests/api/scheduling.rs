@@ -272,6 +272,35 @@ async fn shutdown_of_a_node_on_its_own_thread_drops_the_objects_of_interrupted_h
     Ok(tokio::time::timeout(Duration::from_secs(60), shutdown).await?)
 }
 
+/// Its destructor sends a message.
+struct DropReporter(mpsc::Sender<()>);
+
+impl Drop for DropReporter {
+    fn drop(&mut self) {
+        _ = self.0.send(());
+    }
+}
+
+#[tercet::interface]
+trait Watcher {
+    async fn watch_forever(&self, log: ServiceRef) {
+        log.append(1).await.unwrap();
+        std::future::pending().await
+    }
+}
+
+impl Watcher for DropReporter {}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shutdown_aborts_an_interrupted_handler_and_drops_its_object() -> Result<()> {
+    let (host, server, (sender, receiver)) = (start_node().await, Arc::new(Server::default()), mpsc::channel());
+    let _call = WatcherRef::new(&host, DropReporter(sender)).watch_forever(ServiceRef::new(&host, server.clone()));
+    server.wait_for_log(&[1]).await;
+    assert!(host.shutdown_within(Duration::ZERO).await.incoming_call_count > 0);
+    assert_eq!(receiver.try_recv(), Ok(()));
+    Ok(())
+}
+
 /// Its destructor reports whether a job of the blocking pool has run.
 struct JobSpawner(mpsc::Sender<bool>);
 

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tercet::*;
@@ -163,4 +164,23 @@ async fn write_to_a_replaced_file_fails_the_health_check_and_is_repeated() {
     assert_matches!(node.check_health(), Health::Unavailable { .. });
     wait_until(|| node.check_health() == Health::Serving).await;
     assert!(std::fs::read(&path).unwrap().windows(32).any(|bytes| bytes == peer.as_bytes()));
+}
+
+/// A panic would end a program that is built with `panic = "abort"`.
+#[tokio::test]
+async fn remote_eviction_that_is_not_durable_fails_without_a_panic() {
+    let (previous_hook, thread_id) = (std::panic::take_hook(), std::thread::current().id());
+    static HAS_PANICKED: AtomicBool = AtomicBool::new(false);
+    std::panic::set_hook(Box::new(move |info| {
+        HAS_PANICKED.fetch_or(std::thread::current().id() == thread_id, Relaxed);
+        previous_hook(info);
+    }));
+    let directory = tempfile::tempdir().unwrap();
+    let node = create_builder(directory.path()).listen(allocate_address()).start().await.unwrap();
+    let uri = node.publish_administration("administration").unwrap();
+    let administration: AdministrationRef = start_node().await.connect(&uri).await.unwrap();
+    directory.close().unwrap();
+    let error = administration.evict(NodeId::from_bytes([7; 32])).await.unwrap_err();
+    assert!(matches!(error, CallError::OutcomeUnknown(_)) && error.to_string().contains("not durable"), "{error}");
+    assert!(!HAS_PANICKED.load(Relaxed));
 }

@@ -126,3 +126,76 @@ async fn published_references_are_restored_within_max_concurrent_loads() {
     let numbers = join_all(probes.iter().map(|probe| probe.pass_gate())).await;
     assert_eq!(numbers.into_iter().map(Result::unwrap).sum::<u32>(), 15);
 }
+
+#[tokio::test]
+async fn load_that_exceeds_call_timeout_keeps_its_key_until_it_ends() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = Config { call_timeout: Duration::from_millis(20), ..Config::default() };
+    let (builder, gate, count) = add_gated_loader(create_builder(directory.path()).config(config));
+    let node = builder.start().await.unwrap();
+    for is_hosted_meanwhile in [false, false, true] {
+        if is_hosted_meanwhile {
+            drop(node.host_persistent(1.into(), create_probe(&node, 9)).unwrap());
+            wait_until(|| node.statistics().object_count == 0).await;
+        }
+        assert_matches!(node.load_persistent::<ProbeRef>(1.into()).await, Err(ReferenceError::LoadFailed(_)));
+        assert_eq!(count.load(Relaxed), 1);
+    }
+    gate.add_permits(Semaphore::MAX_PERMITS);
+    while node.load_persistent::<ProbeRef>(1.into()).await.is_err() {}
+}
+
+#[tokio::test]
+async fn load_that_outlives_a_shutdown_keeps_the_lock() {
+    let directory = tempfile::tempdir().unwrap();
+    let (builder, gate, count) = add_gated_loader(create_builder(directory.path()));
+    let node = builder.start().await.unwrap();
+    let stop = wait_until(|| count.load(Relaxed) == 1).then(|()| node.shutdown());
+    let (result, ()) = tokio::join!(node.load_persistent::<ProbeRef>(1.into()), stop);
+    assert_matches!(result, Err(ReferenceError::Session(SessionError::LocalShutdown)));
+    assert_eq!(read_start_error(directory.path()).await.kind(), ErrorKind::WouldBlock);
+    gate.add_permits(1);
+    create_builder(directory.path()).config(Config::default()).start().await.unwrap();
+}
+
+/// The handler or loader could have awaited a blocking job, which the end of its runtime does not stop.
+#[tokio::test]
+async fn handler_or_load_that_its_runtime_drops_keeps_the_lock() {
+    for is_load in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let (builder, gate, count) = add_gated_loader(create_builder(directory.path()));
+        let node = builder.start_on_thread().await.unwrap();
+        if is_load {
+            assert!(node.load_persistent::<ProbeRef>(1.into()).now_or_never().is_none());
+            wait_until(|| count.load(Relaxed) == 1).await;
+        } else {
+            let probe = node.host_persistent(1.into(), ProbeRef::new(&node, Instance { number: 1, gate })).unwrap();
+            probe.pass_gate().detach().unwrap();
+            // Local calls start in order.
+            create_probe(&node, 2).pass_gate().await.unwrap();
+        }
+        node.shutdown().await;
+        assert_eq!(read_start_error(directory.path()).await.kind(), ErrorKind::WouldBlock, "is_load = {is_load}");
+    }
+}
+
+#[tokio::test]
+async fn restricted_reference_is_refused_as_a_persistent_object() {
+    let directory = tempfile::tempdir().unwrap();
+    let load = |node: Node, _| async move { Ok::<_, String>(Some(create_probe(&node, 1).revocable().0)) };
+    let node = create_builder(directory.path()).config(Config::default()).object_loader(load).start().await.unwrap();
+    let probe = create_probe(&node, 1);
+    let mut restricted = vec![probe.revocable().0, probe.restrict(Grant::new().no_onward_gifts())];
+    restricted.push(probe.restrict(Grant::new().lifetime(Duration::from_secs(3600))));
+    for index in 0..restricted.len() {
+        let gift: ProbeRef = node.redeem(restricted[index].issue_certificate(node.id()).await.unwrap());
+        gift.ready().await.unwrap();
+        restricted.push(gift);
+    }
+    for reference in restricted {
+        assert_eq!(node.host_persistent(1.into(), reference).unwrap_err(), ReferenceError::Restricted);
+    }
+    let error = node.load_persistent::<ProbeRef>(1.into()).await.unwrap_err();
+    assert_eq!(error, ReferenceError::LoadFailed(ReferenceError::Restricted.to_string()));
+    node.host_persistent(1.into(), probe.with_timeout(Duration::from_secs(60))).unwrap();
+}

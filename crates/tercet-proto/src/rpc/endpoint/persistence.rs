@@ -37,10 +37,14 @@ impl Endpoint {
         Some(self.host_object(object.0.upgrade()?))
     }
 
-    /// Returns the object behind a local reference.
-    pub fn find_local_object(&self, id: ReferenceId) -> Option<LocalObjectId> {
-        let route = self.0.tables.references[id].route.filter(|route| route.session == SessionKey::LOOPBACK)?;
-        Some(self.0.sessions.get(route.session)?.exports.get(route.number)?.object.as_ref()?.key)
+    /// Returns the object behind a local reference, unless the gifts from which that descends have restricted it.
+    pub fn find_unrestricted_object(&self, id: ReferenceId) -> Result<LocalObjectId, ReferenceError> {
+        let route = self.0.tables.references[id].route.filter(|route| route.session == SessionKey::LOOPBACK);
+        let export = route.and_then(|route| self.0.sessions.get(route.session)?.exports.get(route.number));
+        match export.and_then(|export| Some((export.object.as_ref()?.key, &export.rights))) {
+            Some((_, rights)) if rights.is_restricted() => Err(ReferenceError::Restricted),
+            found => found.map(|(key, _)| key).ok_or(ReferenceError::NotLocal),
+        }
     }
 
     /// Answers [`Event::RestoreRequested`] with a local reference to the object. The caller keeps its handle.
