@@ -742,6 +742,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [short-pauses](bugs/transfer-scheduler/short-pauses.md) | Pauses, varying delay or foreign loss held the transfer rate down until gifts timed out |
 | [slow-peers](bugs/transfer-scheduler/slow-peers.md) | Slow peers delayed the first transfer of a fast one |
 | [slow-session](bugs/transfer-scheduler/slow-session.md) | Gifts behind large calls timed out on a slow, distant link (partly open) |
+| [stale-deferrals](bugs/transfer-scheduler/stale-deferrals.md) | After a stampede, a method served 48 calls a second beside an idle link |
 | [standing-queue](bugs/transfer-scheduler/standing-queue.md) | Stampedes delayed a light client, or overflowed a short queue |
 | [starved-by-messages](bugs/transfer-scheduler/starved-by-messages.md) | Pipelined calls starved a stream of their session |
 | [starved-stream](bugs/transfer-scheduler/starved-stream.md) | Large results starved the streams of their session |

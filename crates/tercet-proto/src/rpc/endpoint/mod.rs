@@ -155,7 +155,7 @@ impl Endpoint {
         if !bulk_methods.is_empty()
             && let Some(key) = bulk_methods.poll_session(now, self.0.transport.outgoing_scheduler())
         {
-            self.0.update_session(key, |session| session.dispatcher.resume_deferred_call());
+            self.0.update_session(key, |session| session.dispatcher.resume_deferred_call(&mut session.context));
         }
     }
 

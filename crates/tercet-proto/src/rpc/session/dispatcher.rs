@@ -6,6 +6,7 @@ use super::throttle::Throttle;
 use super::{Context, Exports};
 use crate::rpc::call_queue::Schedule;
 use crate::rpc::ids::CallName;
+use crate::rpc::tables::DeferralTicket;
 use crate::transfer::Direction;
 use crate::{ClassId, ClassSet, Request, Time};
 
@@ -15,8 +16,14 @@ const MAX_DEFERRAL: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(in crate::rpc) struct Dispatcher {
     pub throttle: Throttle,
-    /// A call that waits for the node's link, and until when. It starts at once if anything arrives that it would delay.
-    deferral: Option<Box<(CallName, Time)>>,
+    deferral: Option<Box<Deferral>>,
+}
+
+/// A call that waits for the node's link. It starts at once if anything arrives that it would delay.
+struct Deferral {
+    call: CallName,
+    /// Its ticket and its deadline. `None` once it may start, which can still take a round trip.
+    wait: Option<(DeferralTicket, Time)>,
 }
 
 impl Dispatcher {
@@ -29,8 +36,7 @@ impl Dispatcher {
         output: &mut Option<Request>,
     ) {
         let has_room = self.throttle.update(context, table);
-        if self.deferral.take().is_none() && !context.tables.bulk_methods.is_empty() && self.defer_call(context, table)
-        {
+        if !context.tables.bulk_methods.is_empty() && self.defer_call(context, table) {
             return;
         }
         while let Some((number, schedule)) = match has_room {
@@ -40,32 +46,45 @@ impl Dispatcher {
             table.update(context, number, |export, context| export.start_call(context, schedule, output));
             if let Some(request) = output {
                 request.later_call_count = table.usage().queued_count as usize;
+                self.deferral = None;
                 return;
             }
         }
     }
 
-    pub fn resume_deferred_call(&mut self) {
-        self.deferral.iter_mut().for_each(|deferral| deferral.1 = Time::ZERO);
+    /// Every deferral ends here, so that the method's queue holds only calls that wait.
+    pub fn resume_deferred_call(&mut self, context: &mut Context) {
+        if let Some((ticket, _)) = self.deferral.as_mut().and_then(|deferral| deferral.wait.take()) {
+            context.tables.bulk_methods.remove_ticket(ticket);
+        }
     }
 
+    /// Returns whether the session's next call must wait. A call is deferred at most once.
     fn defer_call(&mut self, context: &mut Context, table: &Exports) -> bool {
+        self.resume_deferred_call(context);
         let (now, key) = (context.now(), context.link.key());
         if let Some(((name, call), transfers)) = table.find_lone_call().zip(context.link.transfers())
+            && self.deferral.as_ref().is_none_or(|deferral| deferral.call != name)
             && let Some(class) = table.get(name.reference).map(|export| export.rights.get_class())
-            && context.tables.bulk_methods.defer_call(&transfers[Direction::Outgoing], (&call.method, class), key)
+            && let Some(ticket) = context.tables.bulk_methods.defer_call(
+                (now, &transfers[Direction::Outgoing]),
+                (&call.method, class),
+                key,
+            )
         {
             let end = now + ((call.made_at + call.terms.timeout() - now) / 2).min(MAX_DEFERRAL);
-            self.deferral = Some(Box::new((name, end)));
+            self.deferral = Some(Box::new(Deferral { call: name, wait: Some((ticket, end)) }));
+            return true;
         }
-        self.deferral.is_some()
+        false
     }
 
     /// Returns until when the session's next call is deferred.
     #[inline]
     fn find_deferral_end(&self, table: &Exports) -> Option<Time> {
-        let &(call, end) = self.deferral.as_deref()?;
-        (end > Time::ZERO && table.find_lone_call()?.0 == call).then_some(end)
+        let &Deferral { call, wait } = self.deferral.as_deref()?;
+        let (_, end) = wait?;
+        (table.find_lone_call()?.0 == call).then_some(end)
     }
 
     /// Returns the traffic classes in which the session may have a call to start.
@@ -84,7 +103,7 @@ impl Dispatcher {
     pub fn advance(&mut self, context: &mut Context, table: &mut Exports) -> Time {
         let deferral_end = self.find_deferral_end(table).filter(|&end| end > context.now());
         if deferral_end.is_none() {
-            self.resume_deferred_call();
+            self.resume_deferred_call(context);
         }
         self.throttle.advance(context, table).min(deferral_end.unwrap_or(Time::MAX))
     }

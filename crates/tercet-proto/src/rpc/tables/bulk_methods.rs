@@ -4,7 +4,7 @@
 //! from handshakes. A method is deferred only if all of its recent results were large, since a deferred call has no length
 //! to be scheduled by. A stream that holds neither its own memory nor an uncounted descriptor counts as a small result.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use crate::config::KIB;
 use crate::io::SessionKey;
@@ -18,7 +18,14 @@ const MIN_RESULT_BYTES: u64 = 8 * KIB as u64;
 const MAX_TRANSFERS_AHEAD: usize = 32;
 
 #[derive(Default)]
-pub(in crate::rpc) struct BulkMethods(Vec<BulkMethod>);
+pub(in crate::rpc) struct BulkMethods {
+    methods: Vec<BulkMethod>,
+    ticket_count: u64,
+}
+
+/// A deferred call's position in its method's queue.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::rpc) struct DeferralTicket(u64);
 
 struct BulkMethod {
     name: MethodName,
@@ -29,8 +36,8 @@ struct BulkMethod {
     result_bytes: u64,
     /// The scheduler divides the latest result's length by this.
     weight: u64,
-    /// It can name sessions whose call is no longer deferred.
-    sessions: VecDeque<SessionKey>,
+    /// Exactly the sessions whose call is deferred.
+    sessions: BTreeMap<DeferralTicket, SessionKey>,
     /// Handlers may finish late, so calls resume no faster than at twice the link's rate.
     resume_at: Time,
 }
@@ -38,19 +45,19 @@ struct BulkMethod {
 impl BulkMethods {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.methods.is_empty()
     }
 
-    /// Records a result that was built while transfers were waiting. `stream_bytes` is the length of its costly streams.
+    /// Records a result that was built while transfers or calls were waiting. `stream_bytes` is the length of its costly streams.
     pub fn record_result(&mut self, (name, class): (&MethodName, ClassId), payload_bytes: u64, stream_bytes: u64) {
         let (byte_count, weight) =
             (stream_bytes.saturating_add(payload_bytes), if stream_bytes == 0 { PAYLOAD_WEIGHT } else { 1 });
         let byte_count = if byte_count > MIN_RESULT_BYTES { byte_count } else { 0 };
-        if let Some(method) = self.0.iter_mut().find(|method| method.name == *name && method.class == class) {
+        if let Some(method) = self.methods.iter_mut().find(|method| method.name == *name && method.class == class) {
             (method.result_bytes, method.weight) = (byte_count.min(method.result_bytes.saturating_mul(5) / 4), weight);
-        } else if self.0.len() < MAX_METHODS {
-            let (result_bytes, sessions) = (byte_count.min(MIN_RESULT_BYTES), VecDeque::new());
-            self.0.push(BulkMethod {
+        } else if self.methods.len() < MAX_METHODS {
+            let (result_bytes, sessions) = (byte_count.min(MIN_RESULT_BYTES), BTreeMap::new());
+            self.methods.push(BulkMethod {
                 name: name.clone(),
                 class,
                 result_bytes,
@@ -61,32 +68,41 @@ impl BulkMethods {
         }
     }
 
-    /// Returns whether the session must wait for [`Self::poll_session`] before it starts a call of `name`.
+    /// Returns a ticket if the session must wait for [`Self::poll_session`] before it starts a call of `name`.
     pub fn defer_call(
         &mut self,
-        scheduler: &TransferScheduler,
+        (now, scheduler): (Time, &TransferScheduler),
         (name, class): (&MethodName, ClassId),
         key: SessionKey,
-    ) -> bool {
-        let method = self.0.iter_mut().find(|method| method.name == *name && method.class == class);
-        let method = method.filter(|method| {
-            method.result_bytes > MIN_RESULT_BYTES && (!method.sessions.is_empty() || method.is_link_full(scheduler))
-        });
-        method.map(|method| method.sessions.push_back(key)).is_some()
+    ) -> Option<DeferralTicket> {
+        let method = self.methods.iter_mut().find(|method| method.name == *name && method.class == class)?;
+        // Beside an idle link, earlier deferrals cause no new ones. Repeated calls would otherwise sustain the queue.
+        let is_behind_others = !method.sessions.is_empty() && scheduler.is_congested(now);
+        (method.result_bytes > MIN_RESULT_BYTES && (is_behind_others || method.is_link_full(scheduler))).then(|| {
+            self.ticket_count += 1;
+            method.sessions.insert(DeferralTicket(self.ticket_count), key);
+            DeferralTicket(self.ticket_count)
+        })
+    }
+
+    pub fn remove_ticket(&mut self, ticket: DeferralTicket) {
+        self.methods.iter_mut().for_each(|method| _ = method.sessions.remove(&ticket));
     }
 
     /// Returns a session whose deferred call may start.
     pub fn poll_session(&mut self, now: Time, scheduler: &mut TransferScheduler) -> Option<SessionKey> {
-        self.0.retain(|method| !method.sessions.is_empty() || scheduler.is_congested(now));
-        let method =
-            self.0.iter_mut().find(|method| method.find_resume_time(scheduler).is_some_and(|time| time <= now))?;
+        self.methods.retain(|method| !method.sessions.is_empty() || scheduler.is_congested(now));
+        let method = self
+            .methods
+            .iter_mut()
+            .find(|method| method.find_resume_time(scheduler).is_some_and(|time| time <= now))?;
         method.resume_at = scheduler.pace_bytes(now, method.resume_at, method.result_bytes / 2);
-        method.sessions.pop_front()
+        method.sessions.pop_first().map(|(_, key)| key)
     }
 
     #[inline]
     pub fn next_deadline(&self, scheduler: &TransferScheduler) -> Option<Time> {
-        self.0.iter().filter_map(|method| method.find_resume_time(scheduler)).min()
+        self.methods.iter().filter_map(|method| method.find_resume_time(scheduler)).min()
     }
 }
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use slotmap::SlotMap;
 
 use self::bulk_methods::BulkMethods;
+pub(in crate::rpc) use self::bulk_methods::DeferralTicket;
 pub use self::message::PartitionMessage;
 pub(super) use self::message::{ExportMessage, HolderMessage, ImportMessage, SessionMessage, Task};
 pub(super) use self::outbox::Outbox;

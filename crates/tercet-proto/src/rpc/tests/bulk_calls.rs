@@ -76,6 +76,67 @@ fn start_a_deferred_call_within_half_of_its_timeout() {
     }
 }
 
+/// Queues deferrals of other sessions, each of which takes 20 ms to resume.
+fn defer_other_calls(network: &mut Network, count: usize) {
+    let (now, partition) = (network.now, &mut network.endpoints[CALLEE].0);
+    let (method, bulk_methods) = ((&MethodName::default(), ClassId::DEFAULT), &mut partition.tables.bulk_methods);
+    (0..50).for_each(|_| bulk_methods.record_result(method, 0, 10_000_000));
+    for key in create_keys(1000 + count).into_iter().skip(1000) {
+        bulk_methods.defer_call((now, partition.transport.outgoing_scheduler()), method, key).unwrap();
+    }
+}
+
+fn has_deferrals(network: &mut Network) -> bool {
+    let partition = &mut network.endpoints[CALLEE].0;
+    // An idle scheduler has no full link, so any deferral has a deadline.
+    partition.tables.bulk_methods.next_deadline(&Default::default()).is_some()
+}
+
+#[test]
+fn remove_a_deferral_that_ends_while_the_link_is_full() {
+    let (mut network, reference) = create_network(RESULT_BYTES);
+    network.start_call(reference, OutgoingCall { timeout: Some(Duration::from_secs(1)), ..OutgoingCall::default() });
+    for (duration_ms, is_deferred) in [(450, true), (100, false)] {
+        run_with_full_link(&mut network, Duration::from_millis(duration_ms));
+        assert_eq!(has_deferrals(&mut network), is_deferred);
+    }
+}
+
+#[test]
+fn defer_no_new_call_behind_earlier_ones_beside_an_idle_link() {
+    let (mut network, reference) = create_network(RESULT_BYTES);
+    defer_other_calls(&mut network, 400);
+    network.run_for(Duration::from_secs(1));
+    network.start_call(reference, create_call(Vec::new()));
+    assert!(network.take_request(CALLEE).is_some() && has_deferrals(&mut network));
+}
+
+#[test]
+fn resume_deferred_calls_once_the_results_are_small_after_the_congestion() {
+    let (mut network, reference) = create_network(RESULT_BYTES);
+    start_call(&mut network, reference);
+    defer_other_calls(&mut network, 400);
+    network.run_for(Duration::from_secs(1));
+    assert!(has_deferrals(&mut network));
+    assert_eq!(network.answer_requests(CALLEE).len(), 1);
+    assert!(!has_deferrals(&mut network));
+}
+
+#[test]
+fn defer_a_call_only_once_although_it_then_waits_for_an_accept() {
+    let (mut network, reference) = create_network(RESULT_BYTES);
+    let recipient_id = network.endpoints[HOST].0.tables.node.id;
+    let Poll::Ready(certificate) = network.endpoints[CALLER].issue_certificate(&reference.into(), recipient_id) else {
+        panic!("`reference` is not confirmed");
+    };
+    let gift = network.endpoints[HOST].redeem(certificate.unwrap());
+    network.endpoints[HOST].reference(gift).start_call(OutgoingCall::default()).unwrap();
+    for (duration, expected_count) in [(Duration::from_secs(9), 0), (Duration::from_secs(2), 1)] {
+        run_with_full_link(&mut network, duration);
+        assert_eq!(network.requests[CALLEE].len(), expected_count);
+    }
+}
+
 #[test]
 fn end_a_call_at_call_timeout_while_its_medium_result_waits_for_the_link() {
     let call_timeout = Duration::from_secs(1);

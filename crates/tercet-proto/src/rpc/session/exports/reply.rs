@@ -134,7 +134,13 @@ fn record_reply(context: &mut Context, export: &mut Export, call: &IncomingCall,
         admit_streams(context, export, &reply.streams);
     }
     let now = context.now();
-    if context.link.transfers().is_some_and(|transfers| transfers[Direction::Outgoing].is_congested(now)) {
+    // Deferred calls resume at a pace that follows the results, also after the congestion.
+    let has_deferrals = !context.tables.bulk_methods.is_empty();
+    if context
+        .link
+        .transfers()
+        .is_some_and(|transfers| has_deferrals || transfers[Direction::Outgoing].is_congested(now))
+    {
         let lengths = reply.streams.iter().map(|&id| context.tables.streams.count_costly_bytes(id));
         let stream_bytes = lengths.fold(0, u64::saturating_add);
         context.tables.bulk_methods.record_result(
