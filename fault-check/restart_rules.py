@@ -88,18 +88,17 @@ def check_survival(history: History, verdict: Verdict, reference: Record) -> Non
     last_use = max([reference.state_at or 0, *(call.made_at for call in reference.calls)])
     if not any(fault["start"] < last_use for fault in faults):
         return
-    causes = lineage.causes & {"Revoked", "GiftExpired"} | {"LocalShutdown"}
+    causes = lineage.causes & {"Revoked", "GiftExpired"} | lineage.own_causes | {"LocalShutdown"}
     is_planned = all(fault["kind"] in ("takeover", "restart") for fault in history.faults)
     was_interrupted = not is_planned or any(
         process.interrupted_count for process in history.processes.values() if process.node == host_node
     )
-    # A detached call breaks its reference if its outcome is unknown, or if it is refused (K390).
-    if lineage.own_causes or (was_interrupted and any(call.is_ignored for call in reference.calls)):
+    # A detached call breaks its reference if its outcome is unknown.
+    if was_interrupted and any(call.is_ignored for call in reference.calls):
         causes |= DROP_ERRORS | {"Session("}
-    # An unknown outcome can name a broken reference that is restored (K392).
     errors = [
         reference.state_error,
-        *(call.error for call in reference.calls if "NotExecuted(Broken" in (call.error or "")),
+        *(call.error for call in reference.calls if "BrokenReference" in (call.error or "")),
     ]
     unexplained = [error for error in errors if error and not any(cause in error for cause in causes)]
     verdict.expect("a reference to a persistent object survives", not unexplained, reference.id, unexplained[:1])

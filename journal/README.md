@@ -584,12 +584,20 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [blocking-job-after-takeover](bugs/restarts/blocking-job-after-takeover.md) | A predecessor's blocking job overwrites a write that its successor has confirmed |
 | [eviction-panic](bugs/restarts/eviction-panic.md) | A remote eviction on a full disk aborts its node |
+| [extended-gift-lifetimes](bugs/restarts/extended-gift-lifetimes.md) | Restarts extended a gift's lifetime |
+| [gifts-between-drops](bugs/restarts/gifts-between-drops.md) | A takeover failed valid gifts with `CallDropped` |
+| [interrupted-result-error](bugs/restarts/interrupted-result-error.md) | A large result that a restart interrupted reported a broken reference |
+| [lower-token-lifetime](bugs/restarts/lower-token-lifetime.md) | A holder's lower token lifetime broke its references at a takeover |
+| [moved-host-that-dialled](bugs/restarts/moved-host-that-dialled.md) | A holder did not follow a host that had started their session |
 | [own-certificates](bugs/restarts/own-certificates.md) | A host's own certificates did not survive its planned restart |
 | [pause-test-under-load](bugs/restarts/pause-test-under-load.md) | The test that pauses a takeover failed under load |
 | [port-held-by-a-child](bugs/restarts/port-held-by-a-child.md) | A node could not listen on the address of one that had just shut down |
+| [restoration-at-limits](bugs/restarts/restoration-at-limits.md) | A takeover within the limits broke references with `Limit` |
 | [restriction-of-a-persistent-object](bugs/restarts/restriction-of-a-persistent-object.md) | `host_persistent` and the loader discard a grant and a revoker |
 | [second-successor](bugs/restarts/second-successor.md) | A second successor took the lock from the one that had the sockets |
 | [silent-successor](bugs/restarts/silent-successor.md) | Silent connections to the handover socket delayed a restart |
+| [state-of-an-ended-session](bugs/restarts/state-of-an-ended-session.md) | Writers hung after a takeover, and withheld calls had no memory limit |
+| [unrenewed-tokens](bugs/restarts/unrenewed-tokens.md) | A reference in constant use broke at a restart once it was older than its token |
 
 ### silent-giver
 

@@ -45,10 +45,10 @@ impl<K: Copy + Ord + 'static, V: 'static> SmallMap<K, V> {
         self.iter().map(|(_, value)| value)
     }
 
-    /// Returns any key in `range`.
+    /// Returns the lowest key in `range`.
     pub fn find_key(&self, range: impl RangeBounds<K>) -> Option<K> {
         let inline_key = self.inline.as_ref().map(|entry| entry.0).filter(|key| range.contains(key));
-        inline_key.or_else(|| Some(*self.others.range(range).next()?.0))
+        inline_key.into_iter().chain(self.others.range(range).next().map(|(&key, _)| key)).min()
     }
 
     /// `key` must be absent.

@@ -20,7 +20,7 @@ pub const MAX_NAME_BYTES: usize = 128;
 pub struct Statistics {
     /// Sessions, including those in their handshake.
     pub session_count: usize,
-    /// Ended sessions whose calls still run or whose certificates can still be redeemed.
+    /// Ended sessions whose calls still run, whose certificates can still be redeemed, or whose references wait for a restoration.
     pub retained_session_count: usize,
     /// TCP connections.
     pub connection_count: usize,

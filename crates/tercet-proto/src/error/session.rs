@@ -79,3 +79,30 @@ define_error! {
         16 => Restarted,
     }
 }
+
+/// These matches have no default arm, so that a new variant needs a decision in each.
+impl SessionError {
+    /// Whether the host of an established session that has ended so may have a successor, which restores its references.
+    pub(crate) fn allows_restoration(&self) -> bool {
+        use SessionError::*;
+        match self {
+            Reset | Restarted | LeaseExpired { .. } | Shutdown | Idle | Limit(_) | Unrecognized(_) => true,
+            Evicted | ProtocolViolation(_) | LocalShutdown => false,
+            // These end no established session.
+            NoUsableAddress | HandshakeTimeout { .. } | VersionMismatch { .. } | Draining | PortClosed(_) => false,
+            UnusableAddresses(_) | PeerRefused(_) | PeerNotAllowed(_) => false,
+        }
+    }
+
+    /// Whether a handshake that has failed so may succeed later, because neither node has refused the other.
+    pub(crate) fn allows_another_handshake(&self) -> bool {
+        use SessionError::*;
+        match self {
+            HandshakeTimeout { .. } | PortClosed(_) | UnusableAddresses(_) | Limit(_) => true,
+            NoUsableAddress | VersionMismatch { .. } | PeerRefused(_) | PeerNotAllowed(_) => false,
+            Evicted | ProtocolViolation(_) | LocalShutdown => false,
+            // These end only an established session, and are no refusal of its successor.
+            Reset | Restarted | LeaseExpired { .. } | Shutdown | Idle | Draining | Unrecognized(_) => true,
+        }
+    }
+}

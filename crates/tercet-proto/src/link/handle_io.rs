@@ -89,6 +89,11 @@ impl LinkHandle<'_> {
         connection_address.or(link.connection.address.as_deref().copied().filter(|_| link.is_initiator))
     }
 
+    /// Returns the address at which a silent peer is contacted, unless that is only the source of its connection.
+    pub fn get_pinged_address(&self) -> Option<SocketAddr> {
+        self.get_dialed_address().or_else(|| self.get()?.datagram.address())
+    }
+
     /// Call it for a session from `due_initiators`.
     pub fn poll_handshake(&mut self) -> Option<HandshakeJob> {
         let State::Connecting(pending) = &mut self.link.state else { return None };

@@ -9,7 +9,6 @@ use super::ids::{CallId, LocalObjectId, MethodName, ReferenceId, RequestId, Revo
 use super::message::MAX_ATTACHMENTS;
 use super::prerequisite::Prerequisite;
 use super::rights::Rights;
-use crate::memory::Permit;
 use crate::{
     CallError, ClassId, Config, Limit, LimitError, NodeId, ObjectKey, ReferenceError, StreamId, Time, Timings,
 };
@@ -208,6 +207,8 @@ pub enum Event {
     },
     /// A holder has presented a valid restore token.
     RestoreRequested(Box<RestoreRequest>),
+    /// This holder's earlier request for this object has become urgent.
+    LoadExpedited(Box<(NodeId, ObjectKey)>),
     /// [`StoredState::poll_write`](crate::StoredState::poll_write) has something to write.
     StateChanged,
     /// The host confirmed a revocation, or can no longer do so.
@@ -231,10 +232,10 @@ pub(super) fn check_message(message: &OutgoingMessage, config: &Config) -> Resul
 pub struct RestoreRequest {
     /// The object to load.
     pub object_key: ObjectKey,
+    /// Whether it should be loaded before the holder's other objects.
+    pub is_urgent: bool,
     pub(super) fork: Fork,
     pub(super) rights: Rights,
-    /// The request can outlast its export, so it counts as a reference of its own.
-    pub(super) _permit: Permit,
 }
 
 impl RestoreRequest {

@@ -101,6 +101,8 @@ define_wire_enum! {
         64 => Restore { reference: ReferenceNumber, token: &'a [u8] },
         /// Answers `Restarting`: no further call follows. Unless `may_give`, the successor needs no key of the session.
         65 => Suspended { attempt: u64, may_give: bool },
+        /// A call or a gift waits for the answer to this `Restore`, so its object is loaded before the holder's others.
+        66 => Expedite { reference: ReferenceNumber, token: &'a [u8] },
     }
 }
 

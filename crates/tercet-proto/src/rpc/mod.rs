@@ -26,6 +26,7 @@ mod certificate_group;
 mod classes;
 mod endpoint;
 mod event;
+mod failed_fences;
 mod fork;
 mod frame;
 #[cfg(feature = "fuzzing")]

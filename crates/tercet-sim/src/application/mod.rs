@@ -181,7 +181,9 @@ impl Application {
 
     fn handle_event(&mut self, world: &mut World, event: Event) {
         match event {
-            Event::RestoreRequested(_) | Event::StateChanged => unreachable!("no endpoint has a state directory"),
+            Event::RestoreRequested(_) | Event::LoadExpedited(_) | Event::StateChanged => {
+                unreachable!("no endpoint has a state directory")
+            }
             Event::CallDropped { payload, length, reason } => {
                 self.record_dropped_call(world, &payload, length, &reason)
             }

@@ -50,6 +50,7 @@ struct Machine {
     /// What a planned restart has left in the service manager's descriptor store.
     stored_port: Option<Arc<Mutex<Port>>>,
     stored_record: Option<(PathBuf, Vec<u8>)>,
+    power_loss_count: u32,
 }
 
 pub struct Network {
@@ -77,6 +78,7 @@ impl Network {
             replays: Vec::new(),
             stored_port: None,
             stored_record: None,
+            power_loss_count: 0,
         };
         Self {
             machines: plan.nodes.iter().enumerate().map(|(index, node)| create_machine(index, node.link)).collect(),
@@ -127,8 +129,13 @@ impl Network {
     pub fn lose_power(&mut self, node: usize) -> Option<Arc<Mutex<Port>>> {
         let machine = &mut self.machines[node];
         machine.disk.lock().lose_power();
+        machine.power_loss_count += 1;
         machine.stored_record = None;
         machine.stored_port.take()
+    }
+
+    pub fn count_power_losses(&self, node: usize) -> u32 {
+        self.machines[node].power_loss_count
     }
 
     pub fn get_disk(&self, node: usize) -> Arc<Mutex<Disk>> {

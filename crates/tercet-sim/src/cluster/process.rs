@@ -128,6 +128,10 @@ impl Platform for Process {
         self.elapsed()
     }
 
+    fn read_boot_id(&self) -> Option<Vec<u8>> {
+        Some(self.network.lock().count_power_losses(self.node).to_be_bytes().into())
+    }
+
     fn can_store_handover(&self, _: usize) -> bool {
         *self.restart_step.lock() = Some(RestartStep::Suspending);
         self.can_store_handover.load(Relaxed)

@@ -171,6 +171,9 @@ impl Persistence {
             StoredState::open(file.as_ref().map(|file| (&file.bytes[..], &file.identity[..])), key, config, entropy)
                 .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         log_task::advance_wall_clock(runtime, &state);
+        if let Some(boot_id) = runtime.platform.read_boot_id() {
+            state.set_boot_clock(runtime.now(), &boot_id, runtime.platform.read_system_time());
+        }
         let log_status = watch::Sender::<LogStatus>::default();
         if !handover.as_ref().is_some_and(|handover| handover.continue_generation(&state)) {
             files.replace(state.poll_write(runtime.now()).expect("a start replaces the file").bytes).await?;

@@ -21,6 +21,8 @@ pub(in crate::rpc) struct CallBudgets(pub(super) SecondaryMap<SessionKey, Budget
 #[derive(Default)]
 pub(super) struct Budget {
     pub(super) usage: Usage,
+    /// The references with `is_restoring`. They keep an ended session, whose account their calls count against.
+    pub(super) restoring_count: usize,
     pub(super) waiters: LazyBox<VecDeque<ReferenceId>>,
     pub(super) overload_window: Option<Box<OverloadWindow>>,
 }
@@ -32,6 +34,10 @@ impl CallBudgets {
 
     pub fn usage(&self, peer: SessionKey) -> Usage {
         self.0.get(peer).map(|budget| budget.usage).unwrap_or_default()
+    }
+
+    pub fn count_restoring_references(&self, peer: SessionKey) -> usize {
+        self.0.get(peer).map_or(0, |budget| budget.restoring_count)
     }
 
     /// Does nothing for a session whose slot was reused.

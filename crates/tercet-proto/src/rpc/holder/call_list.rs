@@ -3,8 +3,12 @@
 use super::call::Call;
 use super::call_entries::{CallEntries, SpareLists};
 use super::truncation::Truncation;
+use crate::rpc::failed_fences::{FailedFences, FenceRange};
 use crate::rpc::ids::{DependencyRelease, Fence, Position};
 use crate::{CallId, MethodName, Time};
+
+/// Beyond this, an unsent gift that has outlasted so many drops fails at a restart.
+const MAX_FENCE_RANGES: usize = 1024;
 
 /// A position without an entry belongs to a call that was answered or dropped.
 #[derive(Default)]
@@ -28,14 +32,20 @@ pub(in crate::rpc) struct CallList {
     /// The position after the last call that was removed unsent.
     gap_end: Position,
     pub(super) has_drops: bool,
-    /// The value of `last_fence` at the latest drop. No later gift depends on the host's record of a drop.
-    pub(super) last_drop_fence: Position,
-    /// The first position whose call an earlier session may not have run, and the last fence that requires such a call.
-    lost_range: Option<Box<(Position, DependencyRelease)>>,
+    /// A drop discards it if no unsent gift can depend on a call.
+    pub(super) lost_calls: Option<Box<LostCalls>>,
     /// The last answer, or the last progress of a channel that has ended.
     pub progress_at: Time,
     /// The host's report that the calls from a position on wait for a call of a method.
     pub blocker: Option<Box<(Position, MethodName)>>,
+}
+
+/// What a host's successor does not know: which unsent gifts require a call that was dropped, or has no answer.
+#[derive(Default)]
+pub(super) struct LostCalls {
+    fences: FailedFences,
+    /// The end of the positions of ended sessions. The current host judges the later fences.
+    end: Position,
 }
 
 impl CallList {
@@ -115,23 +125,27 @@ impl CallList {
         Fence { end: self.next_position, is_conditional }
     }
 
-    /// Makes the next gift send a `Skip`, since a new export knows none of the earlier positions.
+    /// Forgets what the host of an ended session was told, or has reported. The next gift sends a `Skip`, since a new
+    /// export knows none of the earlier positions.
     pub(super) fn record_new_export(&mut self) {
-        self.gap_end = self.next_position;
+        (self.gap_end, self.blocker, self.has_drops) = (self.next_position, None, false);
+        self.truncation.iter_mut().for_each(|truncation| truncation.is_announced = false);
+        self.lost_calls.iter_mut().for_each(|lost_calls| lost_calls.end = self.next_position);
     }
 
-    /// Fails the gifts that require the call at `position`, of which the host's successor knows nothing.
-    pub(super) fn record_lost_call(&mut self, position: Position, dependency_release: DependencyRelease) {
-        let dependency_release = self.create_dependency_release(false).min(dependency_release);
-        if position < dependency_release.last_fence {
-            let (first, last) = &mut **self.lost_range.get_or_insert_with(|| (position, dependency_release).into());
-            (*first, *last) = (position.min(*first), dependency_release.max(*last));
+    /// From the next export on, fails the gifts that require `call`.
+    pub(super) fn record_lost_call(&mut self, call: &Call) {
+        let dependency_release = self.create_dependency_release(false).min(call.terms.get_dependency_release());
+        if call.position < dependency_release.last_fence {
+            let fences = &mut self.lost_calls.get_or_insert_default().fences;
+            fences.insert(FenceRange { position: call.position, dependency_release });
+            fences.limit_length(MAX_FENCE_RANGES);
         }
     }
 
     #[inline]
     pub(super) fn follows_lost_call(&self, fence: Fence) -> bool {
-        self.lost_range.as_deref().is_some_and(|&(first, last)| fence.requires_call(first, last))
+        self.lost_calls.as_deref().is_some_and(|lost| fence.end <= lost.end && lost.fences.contains(fence))
     }
 
     /// Returns what [`Self::create_fence`] would, if that has no effect and no call is under way.

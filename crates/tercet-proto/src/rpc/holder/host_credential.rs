@@ -16,7 +16,9 @@ pub(in crate::rpc) struct HostCredential {
     pub key: Secret,
     /// The node that has introduced the host, for this node's peer filter.
     pub giver: Option<NodeId>,
+    /// The lower `restore_token_lifetime` of the host and this node.
     pub lifetime: Duration,
+    /// By the host's lifetime, which alone decides when it is renewed.
     pub expiry: Time,
 }
 
@@ -46,6 +48,19 @@ pub(in crate::rpc) struct RestoreToken {
     /// It expires with the token.
     pub credential: Arc<HostCredential>,
     pub bytes: Box<[u8]>,
-    /// When a host's loader first failed for it.
+    /// When this node gives up. Its own `restore_token_lifetime` counts from the start of the first outage.
+    pub deadline: Time,
+    /// When a host first had no room for it, or failed to load its object.
     pub first_failure: Option<Time>,
+    /// A call or a gift has waited for it.
+    pub is_urgent: bool,
+    /// It waits for its turn in the session with the host's successor.
+    pub is_queued: bool,
+}
+
+impl RestoreToken {
+    pub fn new(credential: Arc<HostCredential>, bytes: &[u8]) -> Self {
+        let deadline = credential.expiry;
+        Self { credential, bytes: bytes.into(), deadline, first_failure: None, is_urgent: false, is_queued: false }
+    }
 }

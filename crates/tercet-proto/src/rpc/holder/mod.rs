@@ -33,6 +33,6 @@ pub(super) use self::host_credential::{HostCredential, HostGeneration, RestoreTo
 pub(super) use self::import::{Import, WormholeEnd};
 pub use self::operations::CallHandle;
 pub(super) use self::reference::{Reference, Speculation, State};
-pub(super) use self::restoration::{RETRY_INTERVAL, Restorations};
+pub(super) use self::restoration::{RETRY_INTERVAL, Restoration, Restorations};
 pub(super) use self::revokers::Revokers;
 pub(super) use self::timer::HolderTimer;

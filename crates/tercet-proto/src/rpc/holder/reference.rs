@@ -57,6 +57,7 @@ pub(in crate::rpc) struct Reference {
     /// Present if its object is persistent, and its host can restore it.
     pub token: Option<RestoreToken>,
     /// It is confirmed, but its calls and gifts wait for a host whose port is closed, or for that host's successor.
+    /// Only such a reference is confirmed and in use without a route.
     pub is_restoring: bool,
     pub clock: HandoffClock,
     /// The driver awaits [`Event::HandoffEnded`](crate::Event::HandoffEnded).
@@ -248,12 +249,10 @@ impl Reference {
         self.handle_count += unsent_count as usize;
     }
 
-    /// Whether it outlasts its session. One that has broken from some position on has nothing to restore.
+    /// Whether it outlasts its session. A truncated one does so for its earlier calls and gifts.
     #[inline]
     pub fn is_restorable(&self) -> bool {
-        self.token.is_some()
-            && matches!(self.state, State::Confirmed { is_open: true })
-            && self.calls.truncation.is_none()
+        self.token.is_some() && matches!(self.state, State::Confirmed { is_open: true })
     }
 }
 

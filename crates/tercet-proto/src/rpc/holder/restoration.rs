@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::host_credential::{HostCredential, HostGeneration};
+use super::host_credential::{HostCredential, HostGeneration, RestoreToken};
 use super::{Dial, HolderTimer, Origin};
 use crate::handshake::Credential;
 use crate::io::SessionKey;
@@ -34,14 +34,16 @@ pub(in crate::rpc) struct Restoration {
     pub references: Vec<ReferenceId>,
     /// Each holds a handle, and is still bound to its ended session.
     pub revokers: Vec<(RevokerId, SessionKey)>,
-    /// Live sessions whose host may have restarted at another address of its name, with the addresses that they ping.
-    pub suspect_sessions: Vec<(SessionKey, SocketAddr)>,
+    /// Live sessions whose host may have restarted at another address, with the addresses that they ping.
+    pub suspect_sessions: Vec<(SessionKey, Option<SocketAddr>)>,
     /// The quota of the ended session.
     pub quota: Option<Quota>,
     /// Why that session ended.
     pub(super) cause: ReferenceError,
     /// The start of the outage.
     pub started_at: Time,
+    /// The latest deadline of its tokens and revokers.
+    pub deadline: Time,
     /// Its first handshake waits for its timer, or until something needs the host.
     pub is_postponed: bool,
     /// Its latest handshake has found the port closed.
@@ -54,6 +56,23 @@ impl Restoration {
     /// Whether nothing has left its session yet.
     pub fn is_speculative(&self) -> bool {
         self.references.is_empty() && self.revokers.is_empty()
+    }
+
+    /// Adds a reference with `token`.
+    pub fn add_reference(&mut self, id: ReferenceId, token: &mut RestoreToken) {
+        token.deadline = token.deadline.min(self.started_at + token.credential.lifetime);
+        self.deadline = self.deadline.max(token.deadline);
+        self.references.push(id);
+    }
+
+    pub fn add_revoker(&mut self, id: RevokerId, session: SessionKey) {
+        self.deadline = self.deadline.max(self.credential.expiry.min(self.started_at + self.credential.lifetime));
+        self.revokers.push((id, session));
+    }
+
+    /// Returns when the handshakes end. A session that is only suspect ends with its lease.
+    pub fn get_deadline(&self) -> Time {
+        if self.is_speculative() { self.credential.expiry } else { self.deadline }
     }
 
     /// Whether the host has announced its restart, so that its successor is about to answer.
@@ -81,7 +100,7 @@ impl Restorations {
         delay: Duration,
     ) -> &mut Restoration {
         let restoration = self.entries.entry(credential.generation).or_insert_with(|| {
-            let (references, revokers, suspect_sessions, started_at, timer_number) = Default::default();
+            let (references, revokers, suspect_sessions, started_at, deadline, timer_number) = Default::default();
             let (credential, quota, cause) = (credential.clone(), quota.cloned(), cause.clone());
             Restoration {
                 credential,
@@ -91,6 +110,7 @@ impl Restorations {
                 quota,
                 cause,
                 started_at,
+                deadline,
                 is_postponed: false,
                 is_port_closed: false,
                 timer_number,
@@ -109,6 +129,17 @@ impl Restorations {
             self.schedule_attempt(timers, credential.generation, now + delay);
         }
         self.entries.get_mut(&credential.generation).expect("it was just inserted")
+    }
+
+    /// Returns the restorations of the host's processes up to `generation`, all of which its successor serves.
+    pub fn list_generations_until(&self, generation: HostGeneration) -> Vec<HostGeneration> {
+        self.entries.range(HostGeneration { number: 0, ..generation }..=generation).map(|(&own, _)| own).collect()
+    }
+
+    /// Whether something of a later process of the host waits too, whose handshake serves `generation` as well.
+    pub fn has_later_generation(&self, generation: HostGeneration) -> bool {
+        let mut later = self.entries.range(generation..=HostGeneration { number: u64::MAX, ..generation });
+        later.any(|(own, restoration)| own.succeeds(generation) && !restoration.is_speculative())
     }
 
     /// Returns a restoration with `host` that has been postponed. The caller must attempt it.

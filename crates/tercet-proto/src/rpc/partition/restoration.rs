@@ -27,14 +27,19 @@ pub(super) fn attempt_restoration(partition: &mut Partition, generation: HostGen
         return;
     }
     let restoration = &partition.tables.restorations.entries[&generation];
-    let is_expired = restoration.credential.expiry <= partition.tables.now;
+    // One session serves all generations. The latest one's credential admits it only at a successor of all.
+    let may_dial = partition.tables.now < restoration.get_deadline()
+        && !partition.tables.restorations.has_later_generation(generation);
     let quota = restoration.quota.clone().unwrap_or_else(|| partition.tables.node.quota.clone());
     // A host that is only slow must get no handshake.
-    let silent_address =
-        restoration.suspect_sessions.first().filter(|_| restoration.is_speculative()).map(|own| own.1.into());
+    let silent_address = restoration
+        .suspect_sessions
+        .first()
+        .filter(|_| restoration.is_speculative())
+        .and_then(|own| own.1.map(Box::new));
     let outage = restoration.is_planned().then_some((restoration.started_at, restoration.is_port_closed));
     let dial = restoration.prepare_dial(partition.tables.now);
-    match (!is_expired).then(|| routing::dial_host(partition, generation.host, &quota, dial)) {
+    match may_dial.then(|| routing::dial_host(partition, generation.host, &quota, dial)) {
         Some(Ok(key)) => {
             _ = partition.update_link(key, |link| {
                 link.update_initiator(|initiator, context| {

@@ -12,10 +12,11 @@ use crate::handshake::TicketEntry;
 use crate::identity::Incarnation;
 use crate::memory::QuotaPath;
 use crate::rpc::classes::StoredClasses;
-use crate::rpc::ids::{DependencyRelease, Fence, Position, ReferenceNumber};
+use crate::rpc::failed_fences::FailedFences;
+use crate::rpc::ids::{Fence, Position, ReferenceNumber};
 use crate::rpc::number_set::NumberSet;
 use crate::rpc::rights::RevokerName;
-use crate::wire::{Malformed, Wire, wire_struct};
+use crate::wire::{Malformed, Wire, decode_list, wire_struct};
 use crate::{Grant, NodeId, ReferenceError, RevokerId, SessionId, Time};
 
 const PREFIX: &[u8] = b"tercet-handover";
@@ -81,16 +82,19 @@ impl HandoverRecord {
         origin.encode(output);
         features.encode(output);
         issuers.encode(output);
-        output.reserve((publications.len() + tickets.len() + 1) * TICKET_BYTES);
+        let exact_fences = self.list_exact_fences();
+        let appended = if exact_fences.is_empty() { Vec::new() } else { exact_fences.encode_to_vec() };
+        output.reserve((publications.len() + tickets.len() + 1) * TICKET_BYTES + appended.len());
         publications.encode(output);
         tickets.encode(output);
+        output.extend(appended);
         bytes
     }
 
     /// Parses the output of [`HandoverRecord::to_bytes`]. A later release can append fields, which are skipped.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, HandoverError> {
         match bytes.strip_prefix(PREFIX).and_then(<[u8]>::split_first) {
-            Some((&VERSION, mut body)) => Self::decode(&mut body).map_err(|Malformed| HandoverError::Malformed),
+            Some((&VERSION, body)) => Self::decode_body(body).map_err(|Malformed| HandoverError::Malformed),
             Some(_) => Err(HandoverError::LaterRelease),
             None => Err(HandoverError::Malformed),
         }
@@ -114,6 +118,27 @@ impl HandoverRecord {
     /// Counts the resumption tickets.
     pub fn count_tickets(&self) -> usize {
         self.tickets.len()
+    }
+
+    fn list_exact_fences(&self) -> Vec<ExactFences> {
+        let mut list = Vec::new();
+        for (issuer_index, issuer) in self.issuers.iter().enumerate() {
+            let exports = issuer.exports.iter().map(|export| &export.fences.failed).enumerate();
+            for (export_index, failed) in exports.filter(|(_, failed)| failed.len() > 1) {
+                list.push(ExactFences { issuer_index, export_index, failed: failed.clone() });
+            }
+        }
+        list
+    }
+
+    fn decode_body(mut input: &[u8]) -> Result<Self, Malformed> {
+        let mut record = Self::decode(&mut input)?;
+        let exact_fences = if input.is_empty() { Vec::new() } else { decode_list(&mut input, MAX_ENTRY_COUNT)? };
+        for ExactFences { issuer_index, export_index, failed } in exact_fences {
+            let export = record.issuers.get_mut(issuer_index).and_then(|issuer| issuer.exports.get_mut(export_index));
+            export.ok_or(Malformed)?.fences.failed = failed;
+        }
+        Ok(record)
     }
 }
 
@@ -185,23 +210,40 @@ wire_struct!(ExportEntry {
 });
 
 /// The fences that an export has reached.
-#[derive(Clone, Copy)]
 pub(in crate::rpc) struct FenceBound {
     /// No call before it is queued, or still holds up later ones.
     pub finished_end: Position,
-    /// The first dropped call, and the last fence that requires any dropped call.
-    pub first_drop: Position,
-    pub dependency_release: DependencyRelease,
+    /// The fences that require a dropped call.
+    pub failed: FailedFences,
 }
 
-wire_struct!(FenceBound { finished_end, first_drop, dependency_release });
+/// An export's entry has one range that covers `failed`. Several ranges follow the record, as [`ExactFences`].
+impl Wire<'_> for FenceBound {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.finished_end.encode(output);
+        self.failed.compute_span().encode(output);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        Ok(Self { finished_end: Wire::decode(input)?, failed: FailedFences::from_iter([Wire::decode(input)?]) })
+    }
+}
 
 impl FenceBound {
-    pub fn is_reached(self, fence: Fence) -> bool {
+    pub fn is_reached(&self, fence: Fence) -> bool {
         fence.end <= self.finished_end
     }
 
-    pub fn follows_drop(self, fence: Fence) -> bool {
-        fence == Fence::FAILED || fence.requires_call(self.first_drop, self.dependency_release)
+    pub fn follows_drop(&self, fence: Fence) -> bool {
+        fence == Fence::FAILED || self.failed.contains(fence)
     }
 }
+
+/// Replaces the failed fences of one export. Release 0.4.0 skips it, and so refuses more gifts.
+struct ExactFences {
+    issuer_index: usize,
+    export_index: usize,
+    failed: FailedFences,
+}
+
+wire_struct!(ExactFences { issuer_index, export_index, failed });

@@ -2,6 +2,7 @@
 //!
 //! The host stores nothing for a reference: its holder keeps a token. The state directory has only what ends tokens early.
 
+mod clocks;
 #[cfg(feature = "fuzzing")]
 pub(super) mod fuzzing;
 mod handover;
@@ -16,6 +17,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
+pub(super) use self::clocks::MachineClocks;
 pub(super) use self::handover::{BrokenExport, ExportEntry, FenceBound, IssuerEntry, Origin};
 pub use self::handover::{HandoverError, HandoverRecord};
 pub use self::key::{ObjectKey, ObjectKeyError};
@@ -50,6 +52,7 @@ struct Log {
     sequence: u64,
     /// The wall clock at [`Time::ZERO`]. It only rises.
     wall_origin: WallTime,
+    clocks: MachineClocks,
     /// The records that the next write appends.
     unwritten: Vec<Record>,
     /// The revocations that the next write confirms.
@@ -118,10 +121,16 @@ impl StoredState {
     /// Reports the time since the Unix epoch at `now`, and removes the expired entries. A step backwards is ignored.
     pub fn advance_wall_clock(&self, now: Time, wall_time: Duration) {
         let log = &mut *lock(&self.log);
+        log.clocks.wall_clock = (now, wall_time);
         log.raise_wall_clock(now, wall_time.max(log.contents.high_water_mark));
         let wall_time = log.to_wall_time(now);
         log.contents.revocations.remove_expired(wall_time);
         log.contents.evictions.remove_expired(wall_time);
+    }
+
+    /// Reports the time since the boot with `boot_id` at `now`. No restart within that boot then changes a gift's lifetime.
+    pub fn set_boot_clock(&self, now: Time, boot_id: &[u8], boot_time: Duration) {
+        lock(&self.log).clocks.boot_clock = Some((self.keys.compute_boot_tag(boot_id), (now, boot_time)));
     }
 
     /// Ends the tokens that `peer` has now. Returns the [`StateWrite::sequence`] from which that is durable.
@@ -183,10 +192,29 @@ impl StoredState {
         TokenPeriod { stamp: log.get_stamp(), started_at: log.to_wall_time(now), lifetime: self.token_lifetime }
     }
 
+    pub(super) fn get_clocks(&self) -> MachineClocks {
+        lock(&self.log).clocks
+    }
+
     /// Returns the key of a handshake's credential, if this incarnation accepts the tokens of its period.
     pub(super) fn authorize(&self, now: Time, holder: NodeId, claims: CredentialClaims) -> Option<Secret> {
         let is_valid = lock(&self.log).accepts_period(now, claims.period);
         is_valid.then(|| self.keys.compute_credential_key(holder, claims))
+    }
+
+    /// Opens and [admits](Self::admit_token) a token.
+    pub(super) fn restore_rights(
+        &self,
+        now: Time,
+        holder: NodeId,
+        token: &[u8],
+    ) -> Result<(TokenClaims, Rights), ReferenceError> {
+        let mut claims = self.keys.open_token(holder, token).ok_or(ReferenceError::RestoreRefused)?;
+        let lifetime = claims.compute_remaining_lifetime(token, self.get_clocks(), now);
+        claims.gift_expiry.take_if(|_| lifetime.is_some());
+        let mut rights = self.admit_token(now, holder, &claims)?;
+        rights.expiry = lifetime.map_or(rights.expiry, |lifetime| now + lifetime);
+        if now < rights.expiry { Ok((claims, rights)) } else { Err(ReferenceError::GiftExpired) }
     }
 
     /// Returns the rights that `claims` restore. From then on, a revocation closes their groups.

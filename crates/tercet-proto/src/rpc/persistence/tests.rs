@@ -183,6 +183,50 @@ fn extend_no_gift_by_a_clock_that_was_set_back() {
     assert_eq!(rights.expiry - Time::ZERO, 4 * HOUR);
 }
 
+impl Host {
+    /// Restores a gift from `token`, or makes one of an hour. Returns its remaining lifetime, and its new token.
+    fn renew_gift(&self, token: Option<&[u8]>) -> (Duration, Vec<u8>) {
+        let (state, holder) = (&self.state, create_id(1));
+        let expiry = token.map_or(Time::ZERO + HOUR, |token| match state.restore_rights(Time::ZERO, holder, token) {
+            Err(ReferenceError::GiftExpired) => Time::ZERO,
+            result => result.unwrap().1.expiry,
+        });
+        let claims = state.keys.open_token(holder, &self.issue_token(1, &[])).unwrap();
+        let session = crate::SessionId(4);
+        (expiry - Time::ZERO, state.keys.issue_token((holder, session), claims, state.get_clocks(), expiry))
+    }
+}
+
+#[test]
+fn keep_a_gifts_lifetime_within_one_boot_whatever_the_wall_clock_reads() {
+    let mut host = Host::create();
+    host.state.set_boot_clock(Time::ZERO, b"boot", HOUR);
+    let mut token = host.renew_gift(None).1;
+    for (index, wall_time) in (1..).zip([START - HOUR, START + HOUR / 2, Duration::ZERO, START]) {
+        host = host.restart(wall_time);
+        host.state.set_boot_clock(Time::ZERO, b"boot", HOUR + index * HOUR / 4);
+        let lifetime;
+        (lifetime, token) = host.renew_gift(Some(&token));
+        assert_eq!(lifetime, HOUR - index * HOUR / 4);
+    }
+}
+
+#[test]
+fn add_up_no_extensions_of_a_gift_across_boots() {
+    for (first_wall_time, max_lifetimes) in [(START, [45, 30, 15, 0]), (START + 24 * HOUR, [60, 30, 15, 0])] {
+        let mut host = Host::create().restart(first_wall_time);
+        let mut token = host.renew_gift(None).1;
+        for (index, max_minutes) in (1..).zip(max_lifetimes) {
+            host = host.restart(START + index * HOUR / 4);
+            host.state.set_boot_clock(Time::ZERO, &index.to_be_bytes(), HOUR / 60);
+            let lifetime;
+            (lifetime, token) = host.renew_gift(Some(&token));
+            let max_lifetime = Duration::from_mins(max_minutes);
+            assert!(lifetime == max_lifetime || (lifetime < max_lifetime && first_wall_time > START), "{lifetime:?}");
+        }
+    }
+}
+
 #[test]
 fn add_no_wait_for_the_lock_to_the_wall_clock() {
     let (key, entropy, now) = (NodeKey::from_bytes([1; 32]), Entropy::from_seed([2; 32]), Time::ZERO + HOUR);

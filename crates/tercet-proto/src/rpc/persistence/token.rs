@@ -7,6 +7,7 @@ use std::time::Duration;
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce};
 
 use super::ObjectKey;
+use super::clocks::{BootTag, MachineClocks};
 use super::log::{Stamp, WallTime};
 use crate::crypto::{self, Secret, TAG_BYTES, Tag};
 use crate::identity::PERSISTENT_NUMBER_BIT;
@@ -14,7 +15,7 @@ use crate::memory::QuotaPath;
 use crate::rpc::classes::StoredClasses;
 use crate::rpc::rights::RevokerName;
 use crate::wire::{Malformed, Wire, wire_struct};
-use crate::{Grant, NodeId, NodeKey, RevokerId};
+use crate::{Grant, NodeId, NodeKey, RevokerId, SessionId, Time};
 
 const TOKEN_VERSION: u8 = 1;
 /// The longest key, grant, chain of revokers and quota path take less.
@@ -45,7 +46,7 @@ wire_struct!(CredentialClaims { period, giver });
 pub(in crate::rpc) struct TokenClaims {
     pub period: TokenPeriod,
     pub object_key: ObjectKey,
-    /// Its lifetime has no meaning here.
+    /// If the token's header names a boot, its lifetime is the gift's expiry as a time since that boot. Release 0.4.0 ignores it.
     pub grant: Grant,
     pub gift_expiry: Option<WallTime>,
     pub has_certificate: bool,
@@ -61,6 +62,20 @@ wire_struct!(TokenClaims {
     quota,
     classes,
 });
+
+impl TokenClaims {
+    /// Returns the time that the gift has left, if `token`, which has these claims, is of the boot of `clocks`.
+    pub(super) fn compute_remaining_lifetime(
+        &self,
+        token: &[u8],
+        clocks: MachineClocks,
+        now: Time,
+    ) -> Option<Duration> {
+        let is_same_boot = token.get(1..)?.starts_with(&clocks.get_boot_tag()?);
+        let expiry = self.gift_expiry.and(self.grant.max_lifetime()).filter(|_| is_same_boot)?;
+        Some(expiry.saturating_sub(clocks.to_boot_time(now)?))
+    }
+}
 
 /// The last field of a token, which is absent for a reference without traffic classes.
 #[derive(Default)]
@@ -105,8 +120,29 @@ impl StateKeys {
         crypto::derive_secret(&self.secret, "restoration", &input)
     }
 
+    pub(super) fn compute_boot_tag(&self, boot_id: &[u8]) -> BootTag {
+        derive_bytes(&self.secret, "boot", boot_id)
+    }
+
+    /// Returns the token of a reference whose gift ends at `expiry`, which replaces the expiry in `claims`.
+    pub fn issue_token(
+        &self,
+        (holder, session): (NodeId, SessionId),
+        mut claims: TokenClaims,
+        clocks: MachineClocks,
+        expiry: Time,
+    ) -> Vec<u8> {
+        claims.gift_expiry = (expiry < Time::MAX).then(|| clocks.to_wall_time(expiry));
+        if let Some(boot_time) = claims.gift_expiry.and(clocks.to_boot_time(expiry)) {
+            claims.grant = claims.grant.lifetime(boot_time);
+        }
+        let boot_tag = u32::from_be_bytes(clocks.get_boot_tag().unwrap_or_default());
+        let session_tag = (session.0 >> 32) as u32 ^ session.0 as u32;
+        self.seal_token(holder, u64::from(boot_tag) << 32 | u64::from(session_tag), &claims)
+    }
+
     /// `nonce` should differ between sessions.
-    pub fn seal_token(&self, holder: NodeId, nonce: u64, claims: &TokenClaims) -> Vec<u8> {
+    pub(super) fn seal_token(&self, holder: NodeId, nonce: u64, claims: &TokenClaims) -> Vec<u8> {
         let mut token = Vec::with_capacity(192);
         token.push(TOKEN_VERSION);
         token.extend(nonce.to_be_bytes());
@@ -134,7 +170,7 @@ fn create_nonce(header: &[u8]) -> Nonce {
     Nonce::assume_unique_for_key(nonce)
 }
 
-fn derive_bytes(secret: &Secret, label: &str, input: &[u8]) -> [u8; 8] {
+fn derive_bytes<const LENGTH: usize>(secret: &Secret, label: &str, input: &[u8]) -> [u8; LENGTH] {
     let output = crypto::derive_secret(secret, label, input);
     std::array::from_fn(|index| output[index])
 }

@@ -17,6 +17,7 @@ use crate::memory::Category;
 use crate::packet::ChannelId;
 use crate::rpc::audit::compare_counts;
 use crate::rpc::frame::{Frame, split_releases};
+use crate::rpc::holder::Reference;
 use crate::rpc::holder::operations::{calls, capacity, delivery, restorations};
 use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::tables::{HolderMessage, Tables, Task, TimerKey};
@@ -235,11 +236,16 @@ impl ActiveSession<'_> {
         let wake_at = capacity::wake_peer_waiters(tables, link.key()).then(|| tables.now + RETRY_INTERVAL);
         let entry_count = imports.len() + self.exports.len() + self.exports.ledger.len();
         if peer.is_ended() && entry_count == 0 && !self.exports.has_dormant_exports() {
-            if link.is_absent() {
-                peer.state = SessionState::Finished;
-                self.disarm_timer();
+            tables.node.issuers.remove(link.id());
+            if tables.budgets.count_restoring_references(link.key()) == 0 {
+                if link.is_absent() {
+                    peer.state = SessionState::Finished;
+                    self.disarm_timer();
+                }
+                return;
             }
-            return self.context.tables.node.issuers.remove(self.context.link.id());
+            // It remains as the account of their calls, and must not keep this node from dialling the successor.
+            peer.release_permit();
         }
         let flush_at = (!peer.deferred_frames.is_empty()).then(|| tables.now + PROBE_INTERVAL);
         let deadlines =
@@ -348,7 +354,7 @@ impl ActiveSession<'_> {
                     Some(payload) => Ok(IncomingMessage { payload, ..*message }),
                     None => {
                         calls::release_message(context.tables, *message);
-                        Err(CallError::OutcomeUnknown(explain_lost_result(error)))
+                        Err(CallError::OutcomeUnknown(explain_lost_result(context, call, error)))
                     }
                 };
                 calls::end_call(context.tables, call, result);
@@ -454,11 +460,17 @@ impl ActiveSession<'_> {
     }
 }
 
-fn explain_lost_result(error: StreamError) -> UnknownReason {
+fn explain_lost_result(context: &Context, id: CallId, error: StreamError) -> UnknownReason {
+    // A large result can outlast its reference.
+    let reference = context.tables.references.get(context.tables.calls[id].reference);
+    let is_restorable = reference.map_or(context.peer.get_credential().is_some(), Reference::is_restorable);
     match error {
         StreamError::Timeout { timeout } => UnknownReason::Timeout { timeout },
         StreamError::Queued(cause) => UnknownReason::Queued(cause),
         StreamError::Broken(ReferenceError::Session(SessionError::PortClosed(peer))) => UnknownReason::PortClosed(peer),
+        StreamError::Broken(ReferenceError::Session(cause)) if is_restorable && cause.allows_restoration() => {
+            UnknownReason::SessionEnded(cause)
+        }
         StreamError::Broken(error @ ReferenceError::Session(_)) => UnknownReason::BrokenReference(error),
         error => UnknownReason::InvalidResult(error.to_string()),
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Time;
 use crate::lazy_box::Empty;
+use crate::rpc::failed_fences::FenceRange;
 use crate::rpc::frame::ImportFrame;
 use crate::rpc::ids::{DependencyRelease, Fence, Position};
 use crate::rpc::persistence::FenceBound;
@@ -98,19 +99,12 @@ impl DropLog {
             || dependency_releases.any(|&dependency_release| fence.requires_call(Position(0), dependency_release))
     }
 
-    /// Summarizes [`Self::affects`] for a successor, which may refuse more gifts.
+    /// Returns what a successor needs for [`Self::affects`].
     pub fn create_fence_bound(&self, finished_end: Position) -> FenceBound {
         let decided = self.decided.iter().map(|(position, (dependency_release, _))| (position, dependency_release));
-        let mut bound = FenceBound {
-            finished_end,
-            first_drop: Position(u64::MAX),
-            dependency_release: DependencyRelease { last_fence: Position(0) },
-        };
-        for (&position, &dependency_release) in decided.chain(&self.undecided) {
-            bound.first_drop = bound.first_drop.min(position);
-            bound.dependency_release = bound.dependency_release.max(dependency_release);
-        }
-        bound
+        let drops = decided.chain(&self.undecided);
+        let ranges = drops.map(|(&position, &dependency_release)| FenceRange { position, dependency_release });
+        FenceBound { finished_end, failed: ranges.collect() }
     }
 
     fn find_dependency_release_before(&self, end: Position) -> Option<DependencyRelease> {

@@ -69,6 +69,8 @@ pub(super) fn start_period(context: &mut Context) {
         generation: period.stamp.generation,
         lifetime: state.token_lifetime,
     };
-    context.peer.extras.token_issuer = Some(Box::new(TokenIssuer { period, started_at, next_renewal: None }));
+    let clocks = state.get_clocks();
+    let issuer = TokenIssuer { period, started_at, clocks, next_renewal: None, batch_bytes: 0, batch_end: 0 };
+    context.peer.extras.token_issuer = Some(Box::new(issuer));
     context.send(&ImportFrame::RestoreCredential(Box::new(frame)));
 }

@@ -17,6 +17,7 @@ mod issuing;
 mod load;
 mod peer;
 mod reserved_results;
+mod restoration_queue;
 mod silent_caller;
 mod silent_giver;
 mod throttle;

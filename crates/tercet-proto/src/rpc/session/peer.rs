@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::restoration_queue::RestorationQueue;
 use crate::handshake::SessionInfo;
 use crate::identity::Incarnation;
 use crate::lazy_box::{Empty, LazyBox};
@@ -12,7 +13,7 @@ use crate::rpc::classes::AnnouncedClasses;
 use crate::rpc::holder::{Dial, HostCredential};
 use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::node::NodeState;
-use crate::rpc::persistence::TokenPeriod;
+use crate::rpc::persistence::{MachineClocks, TokenPeriod};
 use crate::rpc::tables::Tables;
 use crate::statistics::MeanLatency;
 use crate::time::Timer;
@@ -28,7 +29,8 @@ pub(in crate::rpc) enum SessionState {
     Idle {
         since: Time,
     },
-    /// It is kept while its calls run, its certificates can be presented, or its link sends its last packets.
+    /// It is kept while its calls run, its certificates can be presented, its link sends its last packets, or its
+    /// references wait for their host's successor.
     Ended {
         at: Time,
     },
@@ -83,6 +85,8 @@ pub(in crate::rpc) struct PeerExtras {
     pub credential: Option<Arc<HostCredential>>,
     /// The incarnation whose references were restored in this session. The peer judges its certificates too.
     pub predecessor: Option<Incarnation>,
+    /// Present until the peer has answered the tokens of all those references.
+    pub(super) restoration_queue: Option<Box<RestorationQueue>>,
     /// Present while the peer is restarting.
     pub(super) host_restart: Option<Box<HostRestart>>,
     /// For this node's restart.
@@ -100,6 +104,7 @@ impl Empty for PeerExtras {
         token_issuer: None,
         credential: None,
         predecessor: None,
+        restoration_queue: None,
         host_restart: None,
         suspension_answer: None,
         selectable_classes: None,
@@ -182,6 +187,11 @@ impl Peer {
         Ok(())
     }
 
+    /// Stops counting an ended session against `max_sessions`. Its account keeps its quota.
+    pub(super) fn release_permit(&mut self) {
+        self.permit = None;
+    }
+
     /// Returns the identity of one of the peer's objects.
     pub(super) fn create_object_id(&self, number: u64) -> Option<ObjectId> {
         self.info().map(|info| ObjectId { host: self.node_id, incarnation: info.incarnation, number })
@@ -226,8 +236,12 @@ pub(in crate::rpc) struct SuspensionAnswer {
 pub(in crate::rpc) struct TokenIssuer {
     pub(super) period: TokenPeriod,
     pub(super) started_at: Time,
+    pub(super) clocks: MachineClocks,
     /// The exports from this number on still have tokens of the previous period.
     pub(super) next_renewal: Option<ReferenceNumber>,
+    /// The renewed tokens since the peer has last acknowledged all of them: their bytes, and their end offset.
+    pub(super) batch_bytes: u64,
+    pub(super) batch_end: u64,
 }
 
 impl TokenIssuer {

@@ -72,6 +72,7 @@ pub(in crate::rpc) enum ImportMessage {
         serials: RevokedSerials,
     },
     ReportHostFailure(NodeId),
+    ExpediteRestoration(ReferenceId),
     /// The peer's successor has answered in another session.
     EndObsoleteSession,
 }

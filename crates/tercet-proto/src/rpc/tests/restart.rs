@@ -7,13 +7,13 @@ const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 
 impl Cluster {
-    fn suspend_holders(&mut self, has_record: bool) {
+    pub fn suspend_holders(&mut self, has_record: bool) {
         self.endpoints[HOST].suspend_holders(has_record);
         self.run_for(MILLISECOND);
     }
 
     /// Sends the host's last packets. The answers to them wait for [`Self::start_successor`].
-    fn stop_host(&mut self) -> Vec<u8> {
+    pub fn stop_host(&mut self) -> Vec<u8> {
         let system_time = self.now - Time::ZERO;
         let record = Endpoint::stop_for_restart(&mut [&mut self.endpoints[HOST]], system_time);
         self.poll_endpoint(HOST);
@@ -27,7 +27,7 @@ impl Cluster {
         self.endpoints[HOST].inherit(record)
     }
 
-    fn hand_over(&mut self) {
+    pub fn hand_over(&mut self) {
         self.suspend_holders(true);
         let record = self.stop_host();
         self.start_successor(&record).unwrap();
@@ -38,12 +38,12 @@ impl Cluster {
         self.endpoints[CALLER].issue_certificate(gift, recipient).map(Result::unwrap)
     }
 
-    fn sign_gift(&mut self, gift: &Gift) -> Certificate {
+    pub fn sign_gift(&mut self, gift: &Gift) -> Certificate {
         let Poll::Ready(certificate) = self.issue_gift(gift) else { panic!("the gift is withheld") };
         certificate
     }
 
-    fn redeem_certificate(&mut self, certificate: &Certificate) -> Result<ReferenceId, ReferenceError> {
+    pub fn redeem_certificate(&mut self, certificate: &Certificate) -> Result<ReferenceId, ReferenceError> {
         let id = self.endpoints[CALLEE].redeem(certificate.clone());
         self.finish_loads();
         let Poll::Ready(result) = self.endpoints[CALLEE].reference(id).poll_ready() else {
@@ -623,9 +623,7 @@ fn end_the_drain_of_an_earlier_holder_with_a_cancelled_restart() {
     assert_eq!(cluster.get_state(CALLER, reference), ReferenceState::Healthy);
 }
 
-/// K390.
 #[test]
-#[should_panic(expected = "the withheld call has not run")]
 fn continue_a_withheld_call_before_a_refused_detached_one() {
     let (mut cluster, reference) = create_cluster();
     cluster.suspend_holders(true);
@@ -635,16 +633,16 @@ fn continue_a_withheld_call_before_a_refused_detached_one() {
     cluster.run_for(SECOND);
     cluster.finish_loads();
     assert_eq!(cluster.list_payloads(), [0], "the withheld call has not run");
+    assert_eq!(cluster.get_state(CALLER, reference), ReferenceState::Broken(ReferenceError::CallDropped));
 }
 
-/// K392.
 #[test]
-#[should_panic(expected = "OutcomeUnknown(BrokenReference(Session(Restarted)))")]
 fn report_no_broken_reference_for_a_large_result_that_a_restart_interrupts() {
     let (mut cluster, reference) = create_cluster();
     let call = cluster.start_call(reference, OutgoingCall::default());
     let request = cluster.take_request(HOST).unwrap();
     cluster.suspend_holders(true);
+    cluster.reads_errors = false;
     cluster.endpoints[HOST].request(request.id).finish(Ok(create_call(vec![0; 4 << 20]).message));
     cluster.poll_endpoint(HOST);
     let record = cluster.stop_host();
@@ -654,6 +652,9 @@ fn report_no_broken_reference_for_a_large_result_that_a_restart_interrupts() {
     assert!(cluster.get_state(CALLER, reference) == ReferenceState::Healthy);
     let error = cluster.find_outcome(call).unwrap().err();
     assert_eq!(error, Some(CallError::OutcomeUnknown(UnknownReason::SessionEnded(SessionError::Restarted))));
+    // The call has run, so a gift does not depend on its unread error.
+    let gift = cluster.give_reference(&reference.into());
+    assert_eq!(cluster.get_state(CALLEE, gift), ReferenceState::Healthy);
 }
 
 /// K236.

@@ -263,6 +263,7 @@ fn keep_the_bytes_of_restoration() {
     assert_eq!(ImportFrame::RestoreCredential(Box::new(credential)).encode_to_vec(), expected);
     assert_eq!(ImportFrame::RestoreToken { reference: REFERENCE, token: &[5] }.encode_to_vec(), [98, 0xac, 2, 1, 5]);
     assert_eq!(ExportFrame::Restore { reference: REFERENCE, token: &[5] }.encode_to_vec(), [64, 0xac, 2, 1, 5]);
+    assert_eq!(ExportFrame::Expedite { reference: REFERENCE, token: &[5] }.encode_to_vec(), [66, 0xac, 2, 1, 5]);
     assert_eq!(CredentialIdentifier::Restoration(vec![1]).encode_to_vec(), [2, 1, 1]);
 }
 

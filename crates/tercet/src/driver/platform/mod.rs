@@ -68,6 +68,11 @@ pub trait Platform: Debug + Send + Sync {
         rustix::time::clock_gettime(rustix::time::ClockId::Monotonic).try_into().unwrap_or_default()
     }
 
+    /// Returns what identifies this run of [`Self::read_system_time`] among those of all machines.
+    fn read_boot_id(&self) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Whether a supervisor can keep a handover with that many sockets until the node's next process starts.
     fn can_store_handover(&self, _socket_count: usize) -> bool {
         false

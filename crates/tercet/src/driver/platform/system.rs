@@ -89,6 +89,11 @@ impl Platform for System {
     }
 
     #[cfg(target_os = "linux")]
+    fn read_boot_id(&self) -> Option<Vec<u8>> {
+        std::fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|id| !id.is_empty())
+    }
+
+    #[cfg(target_os = "linux")]
     fn can_store_handover(&self, socket_count: usize) -> bool {
         socket_count < super::systemd::read_store_capacity()
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{gifts, new_timers, references};
+use super::{gifts, new_timers, references, restorations};
 use crate::io::SessionKey;
 use crate::rpc::audit::compare_counts;
 use crate::rpc::call_terms::{CallEvent, CallTerms, Transfer};
@@ -71,6 +71,21 @@ pub fn insert_call(
 /// Ends a call that is no longer in its reference's order.
 #[inline]
 pub fn end_call(tables: &mut Tables, id: CallId, result: Result<IncomingMessage, CallError>) {
+    // A broken reference already fails its later calls and gifts.
+    let is_dropped =
+        matches!(&result, Err(CallError::NotExecuted(reason)) if !matches!(reason, RejectReason::BrokenReference(_)));
+    finish_call(tables, id, result, is_dropped);
+}
+
+/// Like [`end_call`], for a call that may never have run, although its reference continues.
+#[cold]
+pub(super) fn end_lost_call(tables: &mut Tables, id: CallId, error: CallError) {
+    finish_call(tables, id, Err(error), true);
+}
+
+/// `is_dropped`: the later calls and gifts that depend on the call must not run.
+#[inline]
+fn finish_call(tables: &mut Tables, id: CallId, result: Result<IncomingMessage, CallError>, is_dropped: bool) {
     let call = &mut tables.calls.entries[id];
     debug_assert!(call.delivery == Delivery::Answered);
     call.delivery = Delivery::Ended;
@@ -85,9 +100,6 @@ pub fn end_call(tables: &mut Tables, id: CallId, result: Result<IncomingMessage,
         content.streams.into_iter().for_each(|stream| tables.outbox.fail_stream(stream, error.clone()));
         content.gifts.into_iter().for_each(|gift| gifts::release_outgoing_gift(tables, gift));
     }
-    // A broken reference already fails its later calls and gifts.
-    let is_dropped = reason.is_some_and(|reason| !matches!(reason, RejectReason::BrokenReference(_)))
-        || matches!(result, Err(CallError::OutcomeUnknown(UnknownReason::SessionEnded(_))));
     tables.calls[id].as_prerequisite.iter().for_each(|prerequisite| prerequisite.record_end(is_dropped));
     let is_unknown = matches!(result, Err(CallError::OutcomeUnknown(_)));
     tables.calls.break_promise(
@@ -127,8 +139,7 @@ pub fn audit_calls(tables: &Tables, peers: &[SessionKey]) -> Result<(), String> 
     }
     let retained_count = tables.calls.iter().filter(|call| call.delays_drain && call.is_listed()).count();
     compare_counts("retained calls", tables.calls.retained_count, retained_count)?;
-    let restoring_count = tables.references.values().filter(|reference| reference.is_restoring).count();
-    compare_counts("restoring references", tables.restorations.reference_count, restoring_count)?;
+    restorations::audit_restorations(tables, peers)?;
     let pending_count = tables.calls.iter().filter(|call| call.is_pending()).count();
     compare_counts("pending calls", tables.calls.pending_count, pending_count)
 }

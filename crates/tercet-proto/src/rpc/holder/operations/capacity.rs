@@ -54,6 +54,7 @@ pub fn wake_reference_waiter(tables: &mut Tables, id: ReferenceId) {
 }
 
 /// Wakes the holder of reference `id` if it waits for capacity.
+#[inline]
 pub fn end_capacity_wait(tables: &mut Tables, id: ReferenceId) {
     if tables.references.get_mut(id).is_some_and(|reference| reference.capacity_wait.take().is_some()) {
         tables.outbox.emit(Event::ReferenceChanged(id));

@@ -6,10 +6,10 @@ use slotmap::Key;
 
 use super::{calls, restorations};
 use crate::rpc::call_terms::CallEvent;
-use crate::rpc::holder::call::{Content, Delivery};
+use crate::rpc::holder::call::{Call, Content, Delivery};
 use crate::rpc::holder::calls::Channel;
 use crate::rpc::holder::execution_bound::ExecutionBound;
-use crate::rpc::ids::{DependencyRelease, Position};
+use crate::rpc::ids::Position;
 use crate::rpc::message::MAX_INLINE_BYTES;
 use crate::rpc::tables::{Tables, Task};
 use crate::*;
@@ -47,10 +47,11 @@ pub fn record_acceptance(tables: &mut Tables, reference: ReferenceId) {
     }
 }
 
-/// Once the host has dropped a call of `reference`, it learns which of the later ones are awaited.
-pub fn record_drop(tables: &mut Tables, reference: ReferenceId, position: Position) {
+/// Once the host has dropped a call of a reference, it learns which of the later ones are awaited.
+pub fn record_drop(tables: &mut Tables, id: CallId) {
+    let Call { reference, position, .. } = tables.calls[id];
+    record_lost_call(tables, id);
     let list = &mut tables.references[reference].calls;
-    list.last_drop_fence = list.last_fence;
     if !std::mem::replace(&mut list.has_drops, true) {
         for id in list.sent() {
             let call = &mut tables.calls.entries[id];
@@ -59,6 +60,12 @@ pub fn record_drop(tables: &mut Tables, reference: ReferenceId, position: Positi
             }
         }
     }
+}
+
+fn record_lost_call(tables: &mut Tables, id: CallId) {
+    let reference = &mut tables.references[tables.calls[id].reference];
+    reference.calls.record_lost_call(&tables.calls[id]);
+    reference.calls.lost_calls.take_if(|_| reference.conditional_gift_count == 0);
 }
 
 /// Removes a call from its reference's order and its peer's budget. Returns its credit; [`calls::end_call`] must follow.
@@ -114,22 +121,14 @@ pub fn fail_sent_calls(
 /// Ends the sent calls of a reference that outlasts its session. Later calls and gifts treat them as refused, since they
 /// may never have run. Returns false and changes nothing if that breaks the reference, because nobody reads an error.
 pub fn end_lost_calls(tables: &mut Tables, reference: ReferenceId, cause: &SessionError) -> bool {
-    let list = &mut tables.references[reference].calls;
-    let ids: Vec<_> = list.sent().collect();
+    let ids: Vec<_> = tables.references[reference].calls.sent().collect();
     if ids.iter().any(|&id| tables.calls[id].terms.is_ignored()) {
         return false;
     }
-    // Only the host has known which gifts its drops affect.
-    if std::mem::take(&mut list.has_drops) {
-        list.record_lost_call(Position(0), DependencyRelease { last_fence: list.last_drop_fence });
-    }
-    list.blocker = None;
-    list.record_new_export();
     for id in ids {
-        let call = &tables.calls[id];
-        tables.references[reference].calls.record_lost_call(call.position, call.terms.get_dependency_release());
+        record_lost_call(tables, id);
         unlist_call(tables, id);
-        calls::end_call(tables, id, Err(CallError::OutcomeUnknown(UnknownReason::SessionEnded(cause.clone()))));
+        calls::end_lost_call(tables, id, CallError::OutcomeUnknown(UnknownReason::SessionEnded(cause.clone())));
     }
     true
 }

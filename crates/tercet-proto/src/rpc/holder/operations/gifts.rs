@@ -102,7 +102,7 @@ pub fn poll_gift(
         None if reference.calls.follows_lost_call(*fence) => Poll::Ready(Err(ReferenceError::CallDropped)),
         None if reference.is_restoring => restorations::find_gift_timeout(tables, reference, *made_at)
             .map_or(Poll::Pending, |error| Poll::Ready(Err(error))),
-        None if reference.is_confirmed() => Poll::Ready(Ok(reference.route.expect("it is confirmed"))),
+        None if reference.is_confirmed() => reference.route.map_or(Poll::Pending, |route| Poll::Ready(Ok(route))),
         None => Poll::Pending,
     }
 }

@@ -7,8 +7,8 @@
 //! | `new_timers` | Arms the timers of calls and handoffs that outlast a round trip |
 //! | `references` | The states of a reference, from its creation through its handoff to its removal |
 //! | `revocation` | Sends revocations, and reports their confirmation |
-//! | `restorations` | The references and revokers that wait for their host's next incarnation |
 //! | `capacity` | Wakes the holders that wait for room in a peer's budget |
+//! | `restorations` | The references and revokers that wait for their host's next incarnation |
 //! | `gifts` | Fixes a gift's fence, and holds its reference until it is sent |
 //! | `calls` | Creates calls, and reports their outcomes |
 //! | `delivery` | Sends calls through a session, and ends them with it |

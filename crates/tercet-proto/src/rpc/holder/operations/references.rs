@@ -211,6 +211,18 @@ pub(super) fn handle_handoff_timeout(tables: &mut Tables, id: ReferenceId) {
     }
 }
 
+/// Changes `is_restoring` to its other value, together with the counts that derive from it.
+#[cold]
+pub(super) fn update_restoring_flag(tables: &mut Tables, id: ReferenceId, is_restoring: bool) {
+    let reference = &mut tables.references[id];
+    reference.is_restoring = is_restoring;
+    let peer_count = tables.budgets.0.get_mut(reference.peer).map(|budget| &mut budget.restoring_count);
+    for count in peer_count.into_iter().chain([&mut tables.restorations.reference_count]) {
+        *count = if is_restoring { *count + 1 } else { *count - 1 };
+    }
+    tables.outbox.schedule_session(reference.peer);
+}
+
 fn settle_reference(tables: &mut Tables, id: ReferenceId, state: State) {
     if !matches!(state, State::Confirmed { .. }) {
         record_handoff_end(tables, id);
@@ -238,8 +250,10 @@ fn report_handoff_timings(tables: &mut Tables, id: ReferenceId) {
 /// Releases what the previous state held.
 fn replace_state(tables: &mut Tables, id: ReferenceId, state: State) {
     end_speculation(tables, id);
+    if tables.references[id].is_restoring {
+        update_restoring_flag(tables, id, false);
+    }
     let reference = &mut tables.references[id];
-    tables.restorations.reference_count -= usize::from(std::mem::take(&mut reference.is_restoring));
     tables.holder_timers.disarm(&mut reference.timer, HolderTimer::Reference(id));
     if let Some((giver, number)) = std::mem::take(&mut reference.handoff).placeholder {
         tables.outbox.push(Task::Import(giver, ImportMessage::RemovePlaceholder(number)));

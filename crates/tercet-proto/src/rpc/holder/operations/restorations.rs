@@ -1,14 +1,17 @@
 //! Starts, repeats and ends the restoration of references and revokers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{references, revocation};
+use super::{capacity, references, revocation};
 use crate::identity::Incarnation;
+use crate::io::SessionKey;
+use crate::rpc::audit::compare_counts;
 use crate::rpc::holder::host_credential::HostGeneration;
-use crate::rpc::holder::reference::Reference;
+use crate::rpc::holder::reference::{CapacityWait, Reference};
 use crate::rpc::holder::restoration::{RETRY_INTERVAL, Restoration};
 use crate::rpc::holder::timer::HolderTimer;
-use crate::rpc::tables::{Tables, Task};
+use crate::rpc::tables::{ImportMessage, Tables, Task};
 use crate::time::Timer;
 use crate::timers::{INITIAL_TIMEOUT, scale};
 use crate::{Event, ReferenceError, ReferenceId, SessionError, Time};
@@ -20,13 +23,71 @@ const PLANNED_RETRY_INTERVAL: Duration = scale(INITIAL_TIMEOUT, 1, 5);
 
 /// Makes the calls and gifts of a restorable reference wait for its host, or lets them continue.
 pub fn set_restoring(tables: &mut Tables, id: ReferenceId, is_restoring: bool) {
-    if std::mem::replace(&mut tables.references[id].is_restoring, is_restoring) != is_restoring {
-        let count = &mut tables.restorations.reference_count;
-        *count = if is_restoring { *count + 1 } else { *count - 1 };
+    if tables.references[id].is_restoring != is_restoring {
+        references::update_restoring_flag(tables, id, is_restoring);
         tables.references[id].close_gift_source();
         tables.outbox.emit(Event::ReferenceChanged(id));
         tables.outbox.schedule_reference(id);
     }
+}
+
+/// Takes from a restorable reference all that belongs to its export or its session. It must have no route and no sent call.
+///
+/// | Of the session | Afterwards |
+/// |---|---|
+/// | The route, the credit, the gift source | Gone with `Reference::clear_target` |
+/// | What the host was told or has reported | Forgotten |
+/// | The waits for the host's clock and for an `Accept` | Ended |
+/// | The budget, the memory account, the wait for capacity | Kept, with the ended session, until [`move_reference`] |
+pub fn suspend_reference(tables: &mut Tables, id: ReferenceId) {
+    let reference = &mut tables.references[id];
+    reference.calls.record_new_export();
+    (reference.awaits_host_clock, reference.must_accept) = (false, false);
+    let peer = reference.peer;
+    set_restoring(tables, id, true);
+    // A call that was made during the handoff counts against the giver's session.
+    move_reference(tables, id, peer);
+}
+
+/// Lets a suspended reference and its calls count against session `peer`.
+pub fn move_reference(tables: &mut Tables, id: ReferenceId, peer: SessionKey) {
+    references::update_restoring_flag(tables, id, false);
+    tables.references[id].peer = peer;
+    references::update_restoring_flag(tables, id, true);
+    for call in tables.references[id].calls.unsent() {
+        let call = &mut tables.calls.entries[call];
+        tables.budgets.update(call.peer, |usage| *usage -= call.usage());
+        tables.outbox.schedule_session(std::mem::replace(&mut call.peer, peer));
+        tables.budgets.update(peer, |usage| *usage += call.usage());
+    }
+    capacity::end_capacity_wait(tables, id);
+}
+
+/// Checks that each restoring reference depends only on its own session, which is one of `peers`.
+pub(super) fn audit_restorations(tables: &Tables, peers: &[SessionKey]) -> Result<(), String> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for (id, reference) in &tables.references {
+        let is_suspended = reference.is_confirmed() && reference.route.is_none();
+        if !reference.is_restoring {
+            compare_counts("confirmed without a route", is_suspended && !reference.is_unused(), false)?;
+            continue;
+        }
+        *counts.entry(reference.peer).or_default() += 1;
+        let is_waiter = || tables.budgets.0.get(reference.peer).is_some_and(|budget| budget.waiters.contains(&id));
+        let has_foreign_call = || reference.calls.unsent().any(|call| tables.calls[call].peer != reference.peer);
+        let has_stale_state = reference.calls.sent().next().is_some()
+            || has_foreign_call()
+            || (reference.capacity_wait == Some(CapacityWait::Peer) && !is_waiter())
+            || reference.awaits_host_clock
+            || reference.calls.truncation.as_ref().is_some_and(|truncation| truncation.is_announced);
+        compare_counts("state of an ended session", is_suspended && has_stale_state, false)?;
+    }
+    compare_counts("restoring references", tables.restorations.reference_count, counts.values().sum())?;
+    for &peer in peers {
+        let count = counts.remove(&peer).unwrap_or(0);
+        compare_counts("restoring references of a peer", tables.budgets.count_restoring_references(peer), count)?;
+    }
+    compare_counts("removed sessions with restoring references", counts.len(), 0)
 }
 
 /// Ends the placeholders of a restoring reference in time, since their recipients wait no longer.
@@ -51,11 +112,14 @@ pub(super) fn find_gift_timeout(tables: &Tables, reference: &Reference, made_at:
     Some(token.credential.create_timeout_error(tables.config.handoff_timeout))
 }
 
-/// Starts a postponed restoration of reference `id`.
+/// Restores reference `id` before the idle ones, and starts its restoration if that is postponed.
 #[cold]
 pub fn expedite_restoration(tables: &mut Tables, id: ReferenceId) {
-    let host = tables.references[id].token.as_ref().map(|token| token.credential.generation.host);
-    if let Some(generation) = host.and_then(|host| tables.restorations.take_postponed(host)) {
+    let Reference { token: Some(token), is_restoring, peer, .. } = &mut tables.references[id] else { return };
+    if *is_restoring && !std::mem::replace(&mut token.is_urgent, true) {
+        tables.outbox.push(Task::Import(*peer, ImportMessage::ExpediteRestoration(id)));
+    }
+    if let Some(generation) = tables.restorations.take_postponed(token.credential.generation.host) {
         tables.outbox.push(Task::AttemptRestoration(Box::new(generation)));
     }
 }
@@ -81,7 +145,7 @@ pub fn retry_restoration(
     add_jitter: impl FnOnce(Duration) -> Duration,
 ) {
     let Some(restoration) = tables.restorations.entries.get_mut(&generation) else { return };
-    let (outage, expiry) = (tables.now - restoration.started_at, restoration.credential.expiry);
+    let (outage, expiry) = (tables.now - restoration.started_at, restoration.get_deadline());
     if expiry <= tables.now {
         let error = restoration.credential.create_timeout_error(restoration.credential.lifetime);
         return fail_restoration(tables, generation, &error);

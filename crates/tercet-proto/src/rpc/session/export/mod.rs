@@ -21,6 +21,7 @@ use super::usage::Usage;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::memory::{Permit, Quota};
 use crate::rpc::call_queue::CallQueue;
+use crate::rpc::event::RestoreRequest;
 use crate::rpc::fork::Parent;
 use crate::rpc::frame::{ImportFrame, IssuedCertificates};
 use crate::rpc::ids::{CallName, Position, ReferenceNumber};
@@ -30,7 +31,7 @@ use crate::rpc::persistence::{TokenClaims, TokenClasses};
 use crate::rpc::rights::{Revocation, Rights};
 use crate::rpc::tables::{ExportMessage, TimerKey};
 use crate::time::Timer;
-use crate::{ClassId, ClassSet, Features, ReferenceError, SessionError, StreamId, Time};
+use crate::{ClassId, ClassSet, Event, Features, ObjectKey, ReferenceError, SessionError, StreamId, Time};
 
 const ACCEPTED: Option<Time> = Some(Time::MAX);
 
@@ -63,9 +64,7 @@ pub(in crate::rpc) struct Export {
     blocked_until: Time,
     is_blocker_reported: bool,
     pub drops: LazyBox<DropLog>,
-    /// True until the export is known to have consumed its certificate. Another copy of a first message may have run its
-    /// calls, so a refusal proves nothing meanwhile.
-    may_be_replay: bool,
+    request: PendingRequest,
     /// True until the holder of a certificate has been told whether this node hosts its object.
     withholds_drops: bool,
     pub forks: Forks,
@@ -81,6 +80,17 @@ pub(in crate::rpc) struct Export {
     pub timer: Timer,
     pub is_listed_as_ready: bool,
     pub is_abandoned: bool,
+}
+
+/// What an export has asked for, until the `Confirm` or `Refuse` that answers it.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum PendingRequest {
+    #[default]
+    None,
+    /// To consume its certificate. Another copy of a first message may have run its calls, so a refusal proves nothing.
+    Redemption,
+    /// For its persistent object. The export remains meanwhile, so that the request counts against the limits.
+    Load { is_urgent: bool },
 }
 
 /// What rarely waits for an export's calls.
@@ -140,12 +150,30 @@ impl Export {
     /// Calls start without an `Accept` until `start_deadline`.
     pub fn set_parent(&mut self, parent: Parent, start_deadline: Time) {
         (self.parent, self.start_deadline) = (Some(Box::new(parent)), Some(start_deadline));
-        (self.may_be_replay, self.withholds_drops) = (true, true);
+        (self.request, self.withholds_drops) = (PendingRequest::Redemption, true);
     }
 
     /// Like [`Self::set_parent`], for a certificate of an earlier incarnation, whose serial is consumed already.
     pub fn set_inherited(&mut self, start_deadline: Time) {
         (self.start_deadline, self.withholds_drops) = (Some(start_deadline), true);
+    }
+
+    /// Asks the driver for the object, whose `Confirm` or `Refuse` follows.
+    pub fn request_object(&mut self, context: &mut Context, object_key: ObjectKey, rights: Rights) {
+        // A handoff has a timeout.
+        let is_urgent = self.source == Source::Certificate;
+        self.request = PendingRequest::Load { is_urgent };
+        let request = RestoreRequest { object_key, is_urgent, fork: context.create_fork(self.number), rights };
+        context.tables.outbox.emit(Event::RestoreRequested(Box::new(request)));
+    }
+
+    /// Returns whether its object is requested, and was not urgent yet.
+    pub fn expedite_load(&mut self) -> bool {
+        let is_first = self.request == PendingRequest::Load { is_urgent: false };
+        if is_first {
+            self.request = PendingRequest::Load { is_urgent: true };
+        }
+        is_first
     }
 
     pub fn quota(&self) -> Option<&Quota> {
@@ -219,7 +247,9 @@ impl Export {
             }
             ExportMessage::Open => {}
             ExportMessage::Refuse { error, is_proof } => {
-                self.may_be_replay &= !is_proof;
+                if is_proof || self.request != PendingRequest::Redemption {
+                    self.request = PendingRequest::None;
+                }
                 self.fail(context, *error);
                 // A replay sends no `Release`.
                 if !is_proof {
@@ -246,7 +276,7 @@ impl Export {
 
     fn confirm(&mut self, context: &mut Context, object: Arc<Object>, rights: Rights, parent: Option<Box<Parent>>) {
         self.record_blocked_time(context.now());
-        self.may_be_replay = false;
+        self.request = PendingRequest::None;
         (self.object, self.rights, self.parent) = (Some(object), rights, parent);
         if self.rights.class.is_some() {
             self.move_channels(context);
@@ -371,7 +401,7 @@ impl Export {
             return;
         }
         // Another copy of a first message may also have resolved a promise, and run its calls.
-        let is_proof = !self.may_be_replay && !self.is_promise();
+        let is_proof = self.request != PendingRequest::Redemption && !self.is_promise();
         let first_unstarted = if let State::Open = self.state { self.queue.first_unstarted() } else { Position(0) };
         let was_unconfirmed = matches!(self.state, State::Unconfirmed { .. });
         self.state = State::Broken(Box::new(error.clone()));
@@ -468,7 +498,9 @@ impl Export {
             if let Some(object) = self.object.take_if(|_| is_unused || matches!(self.state, State::Broken(_))) {
                 context.tables.release_object(object);
             }
-            if is_unused && self.streams.is_empty() {
+            let awaits_load =
+                matches!(self.request, PendingRequest::Load { .. }) && context.tables.phase != Phase::Closed;
+            if is_unused && self.streams.is_empty() && !awaits_load {
                 self.leave_parent(context);
                 self.rights.unregister(context.create_export_address(self.number));
                 context.tables.timers.disarm(&mut self.timer, key);
@@ -549,18 +581,18 @@ pub(super) fn send_token(context: &mut Context, export: &Export, reference: Refe
 
 fn create_token(context: &Context, export: &Export) -> Option<Vec<u8>> {
     let object_key = export.object.as_ref()?.get_object_key().filter(|_| export.is_open() && export.accepts_calls())?;
-    let &TokenIssuer { period, started_at, .. } = context.peer.extras.token_issuer.as_deref()?;
+    let &TokenIssuer { period, clocks, .. } = context.peer.extras.token_issuer.as_deref()?;
     let (state, rights, holder) = (context.tables.node.stored_state.get()?, &export.rights, context.peer.node_id);
     let claims = TokenClaims {
         period,
         object_key: object_key.clone(),
         grant: rights.get_grant(),
-        gift_expiry: (rights.expiry < Time::MAX).then(|| period.started_at + (rights.expiry - started_at)),
+        gift_expiry: None,
         has_certificate: rights.has_certificate,
         // A revocation after this check has a later stamp than `period`.
         revokers: rights.list_open_revokers()?,
         quota: export.quota()?.get_giver_path(holder),
         classes: TokenClasses(rights.save_classes(&context.tables.node.classes)),
     };
-    Some(state.keys.seal_token(holder, context.link.id().0, &claims))
+    Some(state.keys.issue_token((holder, context.link.id()), claims, clocks, rights.expiry))
 }

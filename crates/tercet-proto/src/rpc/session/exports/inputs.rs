@@ -88,6 +88,7 @@ impl Exports {
                     }
                 }
             }
+            ExportFrame::Expedite { reference, token } => _ = self.expedite_restoration(context, reference, token),
             ExportFrame::Suspended { attempt, may_give } => {
                 context.peer.extras.suspension_answer = Some(SuspensionAnswer { attempt, may_give });
             }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::redemption::{compute_max_expiry, compute_start_deadline};
-use super::restoration::create_restore_request;
 use super::{Context, Exports};
 use crate::rpc::certificate::Claims;
 use crate::rpc::frame::ImportFrame;
@@ -15,7 +14,7 @@ use crate::rpc::session::export::{Export, Source};
 use crate::rpc::session::imports;
 use crate::rpc::session::issuing::name_revoker;
 use crate::rpc::tables::Tables;
-use crate::{Event, Phase, ReferenceError, Time};
+use crate::{Phase, ReferenceError, Time};
 
 impl Exports {
     /// Asks the peer to stop transmitting calls, if this node is suspending its holders.
@@ -92,13 +91,13 @@ impl Exports {
         start_window: Duration,
     ) -> Result<(), ReferenceError> {
         let (object_key, rights) = target?;
-        let request = create_restore_request(context, number, object_key, rights, &giver_quota)?;
         let start_deadline = compute_start_deadline(context, claims, start_window);
-        self.insert(context, number, Source::Certificate, Some(&giver_quota))?.set_inherited(start_deadline);
+        let export = self.insert(context, number, Source::Certificate, Some(&giver_quota))?;
+        export.set_inherited(start_deadline);
+        export.request_object(context, object_key, rights);
         if !context.link.is_confirmed() {
             context.peer.first_message_bound = context.peer.first_message_bound.max(Some(claims.issued_at));
         }
-        context.tables.outbox.emit(Event::RestoreRequested(request));
         Ok(())
     }
 }

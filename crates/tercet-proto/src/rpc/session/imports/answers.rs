@@ -44,7 +44,7 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
         }
         ImportFrame::Break { reference, error, first_unstarted } => {
             let id = *imports.entries.get(&reference)?;
-            if matches!(error, ReferenceError::LoadFailed(_))
+            if matches!(error, ReferenceError::LoadFailed(_) | ReferenceError::Limit(_))
                 && restoration::repeat_restoration(context, id, &error).is_some()
             {
                 return Some(());
@@ -160,6 +160,7 @@ fn truncate_import(context: &mut Context, id: ReferenceId, position: Position, e
 /// Returns the time from which the host starts no call of a handoff that ends with `error`, or `None` if that is
 /// proven without comparing clocks.
 fn compute_last_start(tables: &Tables, id: ReferenceId, error: &ReferenceError, bound: ExecutionBound) -> Option<Time> {
+    use ReferenceError::*;
     use SessionError::{LocalShutdown, Reset, Shutdown};
     let may_run = |bound| delivery::may_any_run(tables, id, bound);
     // The call behind a promise may still run, and with it the calls through the promise's gifts.
@@ -175,13 +176,19 @@ fn compute_last_start(tables: &Tables, id: ReferenceId, error: &ReferenceError, 
         _ => return Some(Time::MAX),
     };
     match error {
-        ReferenceError::Session(LocalShutdown) => Some(Time::MAX),
+        Session(LocalShutdown) => Some(Time::MAX),
         // A host starts no such call after the end of its session, so only a copy of the first message could.
-        ReferenceError::Session(Reset) if !may_run(ExecutionBound::OnlyFirstMessage) => None,
-        ReferenceError::Session(Shutdown) => None,
-        ReferenceError::HostRestarted | ReferenceError::WrongRecipient | ReferenceError::CertificateExpired => None,
-        ReferenceError::Session(_) | ReferenceError::Limit(_) | ReferenceError::CallDropped => Some(last_start),
-        _ => Some(Time::ZERO),
+        Session(Reset) if !may_run(ExecutionBound::OnlyFirstMessage) => None,
+        Session(Shutdown) | HostRestarted | WrongRecipient | CertificateExpired => None,
+        // These prove nothing about the calls.
+        Session(_) | Limit(_) | CallDropped | Unrecognized(_) => Some(last_start),
+        HandoffTimeout { .. } | FenceNotReached | InvalidCertificate | AlreadyRedeemed | NotPublished | NotLocal => {
+            Some(Time::ZERO)
+        }
+        Revoked | GiftExpired | OnwardGiftForbidden | PipelineFailed | IncompleteCall => Some(Time::ZERO),
+        InterfaceMismatch { .. } | UnknownGrantMethod { .. } | RevocationTimeout { .. } => Some(Time::ZERO),
+        RestoreRefused | RestoreTimeout { .. } | ObjectNotFound | LoadFailed(_) | NoStateDirectory => Some(Time::ZERO),
+        ClassNotSelectable { .. } | ClassesUnsupported(_) | Restricted => Some(Time::ZERO),
     }
 }
 
@@ -193,7 +200,7 @@ fn take_answered_call(context: &mut Context, call: CallName, is_dropped: bool) -
     // Only the host answers calls, and a promise's callee may not be it.
     let call_id = reference.calls.find_sent(call.position).filter(|_| !reference.is_promise())?;
     match is_dropped {
-        true => delivery::record_drop(tables, id, call.position),
+        true => delivery::record_drop(tables, call_id),
         false => (reference.calls.progress_at, reference.calls.blocker) = (tables.now, None),
     }
     let credit = delivery::unlist_call(tables, call_id);

@@ -56,6 +56,7 @@ pub(in crate::rpc) fn handle_message(context: &mut Context, message: ImportMessa
             context.send(&ExportFrame::Revoke { revoker, last_expiry, serials });
             context.peer.require_delivery(&context.link);
         }
+        ImportMessage::ExpediteRestoration(id) => _ = restoration::expedite_import(context, id),
         ImportMessage::EndObsoleteSession => context.link.fail(SessionError::Reset),
         ImportMessage::ReportHostFailure(host) => _ = context.send(&ExportFrame::HostFailed(host)),
     }
@@ -103,6 +104,9 @@ pub(super) fn advance(context: &mut Context) -> Option<Time> {
     match context.peer.is_restarting() {
         true => _ = restart::advance_restart(context),
         false => restoration::release_withheld_calls(context),
+    }
+    if context.peer.extras.restoration_queue.is_some() {
+        restoration::present_tokens(context);
     }
     issuer::update_shared_clock(context);
     host_clock::advance_clock_wait(context)

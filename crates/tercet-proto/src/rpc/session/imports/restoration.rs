@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::routes::{clear_target, insert_import, list_imports};
+use super::routes::{clear_target, find_number, insert_import, list_imports};
 use super::{Context, issuer};
 use crate::rpc::frame::{CredentialFrame, CredentialIdentifier, ExportFrame};
 use crate::rpc::holder::operations::{delivery, references, restorations, revocation};
-use crate::rpc::holder::{HostCredential, HostGeneration, Origin, RETRY_INTERVAL, RestoreToken};
+use crate::rpc::holder::{HostCredential, HostGeneration, Origin, RETRY_INTERVAL, Restoration, RestoreToken};
 use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::lifecycle::Phase;
 use crate::rpc::persistence::MAX_TOKEN_BYTES;
@@ -28,7 +28,6 @@ const MAX_LOAD_INTERVAL: Duration = scale(PROBE_INTERVAL, 5, 1);
 /// Without an address, the host cannot be dialled again.
 pub(super) fn store_credential(context: &mut Context, frame: CredentialFrame) -> Option<()> {
     let CredentialFrame { identifier, key, fingerprint, generation, lifetime } = frame;
-    let lifetime = lifetime.min(context.config().restore_token_lifetime);
     let info = context.peer.info()?;
     let addresses = context.peer.dial.as_ref().map_or(&info.addresses, |dial| &dial.addresses);
     let credential = HostCredential {
@@ -38,7 +37,7 @@ pub(super) fn store_credential(context: &mut Context, frame: CredentialFrame) ->
         identifier: CredentialIdentifier::Restoration(identifier).encode_to_vec(),
         key,
         giver: context.peer.extras.giver,
-        lifetime,
+        lifetime: lifetime.min(context.config().restore_token_lifetime),
         expiry: context.now() + lifetime,
     };
     context.peer.extras.credential = Some(Arc::new(credential));
@@ -48,7 +47,7 @@ pub(super) fn store_credential(context: &mut Context, frame: CredentialFrame) ->
 pub(super) fn store_token(context: &mut Context, number: ReferenceNumber, token: &[u8]) -> Option<()> {
     let credential = context.peer.get_credential().filter(|_| token.len() <= MAX_TOKEN_BYTES)?.clone();
     let reference = &mut context.tables.references[*context.imports.entries.get(&number)?];
-    reference.token = Some(RestoreToken { credential, bytes: token.into(), first_failure: None });
+    reference.token = Some(RestoreToken::new(credential, token));
     Some(())
 }
 
@@ -59,24 +58,35 @@ pub(super) fn finish_restoration(context: &mut Context, id: ReferenceId) {
     restorations::set_restoring(context.tables, id, false);
 }
 
-/// Presents a token again later, because the host's loader has failed with `error`, which may be transient. Returns `None`
+/// Presents a token again later, because the host has refused it with `error`, which may be transient. Returns `None`
 /// if the token expires first.
 #[cold]
 pub(super) fn repeat_restoration(context: &mut Context, id: ReferenceId, error: &ReferenceError) -> Option<()> {
     let (now, reference) = (context.now(), &mut context.tables.references[id]);
     let is_loading = reference.is_restorable() && reference.import.is_unconfirmed;
-    let RestoreToken { credential, first_failure, .. } = reference.token.as_mut().filter(|_| is_loading)?;
+    let RestoreToken { deadline, first_failure, .. } = reference.token.as_mut().filter(|_| is_loading)?;
     let delay =
         context.link.add_jitter((now - *first_failure.get_or_insert(now)).clamp(INITIAL_TIMEOUT, MAX_LOAD_INTERVAL));
-    let credential = Some(credential.clone()).filter(|credential| now + delay < credential.expiry)?;
+    (now + delay < *deadline).then(|| suspend_import(context, id, error, delay))?
+}
+
+/// Moves a restorable reference without sent calls to the restoration of its token, which starts after `delay`.
+fn suspend_import(context: &mut Context, id: ReferenceId, cause: &ReferenceError, delay: Duration) -> Option<()> {
     clear_target(context, id);
-    context
-        .tables
-        .restorations
-        .open(context.tables.now, &mut context.tables.holder_timers, &credential, error, context.peer.quota(), delay)
-        .references
-        .push(id);
+    restorations::suspend_reference(context.tables, id);
+    let mut token = context.tables.references[id].token.take()?;
+    open_restoration(context, &token.credential, cause, delay).add_reference(id, &mut token);
+    context.tables.references[id].token = Some(token);
     Some(())
+}
+
+fn open_restoration<'a>(
+    Context { tables, peer, .. }: &'a mut Context,
+    credential: &Arc<HostCredential>,
+    cause: &ReferenceError,
+    delay: Duration,
+) -> &'a mut Restoration {
+    tables.restorations.open(tables.now, &mut tables.holder_timers, credential, cause, peer.quota(), delay)
 }
 
 /// Returns whether the calls of a reference with a token wait for a sign of its host, and asks for one. A call that is not
@@ -124,45 +134,40 @@ pub(super) fn resume_references(context: &mut Context) {
     }
 }
 
-/// Looks for the successor of a suspect host at the other addresses of its name, since no ping would reach that.
+/// Looks for the successor of a suspect host at the addresses that no ping would reach: the others of its name, or the
+/// advertised ones of a host that has started the session.
 #[cold]
 pub(super) fn watch_host_name(context: &mut Context) -> Option<()> {
-    let has_name =
-        |own: &&Arc<HostCredential>| own.addresses.iter().any(|address| matches!(address, Address::Name { .. }));
-    let (credential, address) = (context.peer.get_credential().filter(has_name)?, context.link.get_dialed_address()?);
+    let (credential, address) = (context.peer.get_credential()?.clone(), context.link.get_pinged_address());
+    let is_unpinged = |own: &Address| match own {
+        Address::Name { .. } => true,
+        own => context.peer.dial.is_none() && address.is_none_or(|address| *own != address.into()),
+    };
+    if !credential.addresses.iter().any(is_unpinged) {
+        return None;
+    }
     let has_revokers = context.imports.issuer.as_ref().is_some_and(|issuer| !issuer.revokers.is_empty());
     if has_revokers || context.imports.entries.values().any(|&id| context.tables.references[id].is_restorable()) {
-        let cause = ReferenceError::Session(SessionError::Reset);
-        let sessions = &mut context
-            .tables
-            .restorations
-            .open(
-                context.tables.now,
-                &mut context.tables.holder_timers,
-                credential,
-                &cause,
-                context.peer.quota(),
-                Duration::ZERO,
-            )
-            .suspect_sessions;
-        sessions.retain(|&(key, _)| key != context.link.key());
-        sessions.push((context.link.key(), address));
+        let (key, cause) = (context.link.key(), ReferenceError::Session(SessionError::Reset));
+        let sessions = &mut open_restoration(context, &credential, &cause, Duration::ZERO).suspect_sessions;
+        sessions.retain(|&(own, _)| own != key);
+        sessions.push((key, address));
     }
     Some(())
 }
 
 /// Takes the restorable references and the revokers out of a session that has ended with `error`.
 pub(super) fn suspend_imports(context: &mut Context, error: &ReferenceError) {
-    use SessionError::{Idle, LeaseExpired, Limit, Reset, Restarted, Shutdown};
-    let ReferenceError::Session(cause @ (Reset | Restarted | LeaseExpired { .. } | Shutdown | Idle | Limit(_))) = error
-    else {
-        return;
+    use SessionError::{Reset, Restarted};
+    let Some(credential) = context.peer.get_credential().cloned() else { return };
+    let waiting = context.peer.extras.restoration_queue.take().into_iter().flat_map(|queue| queue.into_waiting());
+    let queued = Vec::from_iter(waiting.filter(|&id| take_queued_token(context, id).is_some()));
+    let cause = match error {
+        ReferenceError::Session(cause) if cause.allows_restoration() && context.tables.phase != Phase::Closed => cause,
+        _ => return queued.into_iter().for_each(|id| references::fail_unrouted(context.tables, id, error.clone())),
     };
-    if context.peer.get_credential().is_none() || context.tables.phase == Phase::Closed {
-        return;
-    }
     // A successor that has ended a session before it gave a credential is at a limit.
-    let was_rejected = find_dialed_generation(context) == context.peer.get_credential().map(|own| own.generation);
+    let was_rejected = find_dialed_generation(context) == Some(credential.generation);
     let delay = match cause {
         _ if was_rejected => context.link.add_jitter(RETRY_INTERVAL),
         Restarted => context.link.draw_delay(IDLE_RESTORATION_SPREAD),
@@ -175,61 +180,95 @@ pub(super) fn suspend_imports(context: &mut Context, error: &ReferenceError) {
         if *cause == Reset {
             references::report_host_failure(context.tables, id);
         }
-        clear_target(context, id);
-        restorations::set_restoring(context.tables, id, true);
-        if let Some(credential) = context.tables.references[id].token.as_ref().map(|token| token.credential.clone()) {
-            context
-                .tables
-                .restorations
-                .open(
-                    context.tables.now,
-                    &mut context.tables.holder_timers,
-                    &credential,
-                    error,
-                    context.peer.quota(),
-                    delay,
-                )
-                .references
-                .push(id);
-        }
+        suspend_import(context, id, error, delay);
     }
-    let Some((credential, issuer)) = context.peer.get_credential().zip(context.imports.issuer.as_mut()) else { return };
-    for &id in std::mem::take(&mut issuer.revokers).iter() {
-        if context.tables.revokers.retain_for_restoration(id, issuer.pending_revocations.contains(&id)) {
-            context
-                .tables
-                .restorations
-                .open(
-                    context.tables.now,
-                    &mut context.tables.holder_timers,
-                    credential,
-                    error,
-                    context.peer.quota(),
-                    delay,
-                )
-                .revokers
-                .push((id, context.link.key()));
-            if issuer.pending_revocations.contains(&id) {
+    queued.into_iter().for_each(|id| _ = suspend_import(context, id, error, delay));
+    let Some(issuer) = context.imports.issuer.as_mut() else { return };
+    let revokers = std::mem::take(&mut issuer.revokers);
+    for (id, is_pending) in Vec::from_iter(revokers.iter().map(|&id| (id, issuer.pending_revocations.contains(&id)))) {
+        if context.tables.revokers.retain_for_restoration(id, is_pending) {
+            let key = context.link.key();
+            open_restoration(context, &credential, error, delay).add_revoker(id, key);
+            if is_pending {
                 context.tables.restorations.expedite_revocation(&mut context.tables.outbox, id);
             }
         }
     }
 }
 
-/// Presents the tokens of `generation`, and binds its revokers. The session must be established with a successor.
+/// Takes over the references and revokers of `generation` and the earlier ones. The session must be established with a
+/// successor.
 pub(in crate::rpc) fn restore_imports(context: &mut Context, generation: HostGeneration) {
-    let Some(restoration) = context.tables.restorations.entries.remove(&generation) else { return };
-    context.peer.extras.predecessor = Some(restoration.credential.incarnation);
-    context.peer.extras.credential.get_or_insert(restoration.credential);
+    let generations = context.tables.restorations.list_generations_until(generation);
+    let entries = &mut context.tables.restorations.entries;
+    let restorations = Vec::from_iter(generations.iter().filter_map(|generation| entries.remove(generation)));
+    if let Some(Restoration { credential, .. }) = restorations.last() {
+        context.peer.extras.predecessor = Some(credential.incarnation);
+        context.peer.extras.credential.get_or_insert_with(|| credential.clone());
+    }
+    restorations.into_iter().for_each(|restoration| adopt_restoration(context, restoration));
+    present_tokens(context);
+}
+
+/// Presents the queued tokens for which the window has room.
+#[cold]
+pub(super) fn present_tokens(context: &mut Context) {
+    let Some(mut queue) = context.peer.extras.restoration_queue.take() else { return };
+    queue.presented.retain(|&id| is_presented(context, id));
+    while !context.peer.is_restarting()
+        && let Some(id) = queue.pop()
+    {
+        let Some(token) = take_queued_token(context, id) else { continue };
+        let (token, is_urgent) = (token.bytes.clone(), token.is_urgent);
+        let reference = context.imports.allocate_number();
+        context.send_data(&ExportFrame::Restore { reference, token: &token });
+        insert_import(context, id, reference);
+        if is_urgent && !queue.presented.is_empty() {
+            context.send_data(&ExportFrame::Expedite { reference, token: &token });
+        }
+        queue.presented.push(id);
+    }
+    context.peer.extras.restoration_queue = Some(queue).filter(|queue| !queue.is_empty());
+}
+
+/// Lets reference `id` overtake the idle ones, in this node's queue or at the host's loader.
+#[cold]
+pub(super) fn expedite_import(context: &mut Context, id: ReferenceId) -> Option<()> {
+    let token = context.tables.references.get(id)?.token.as_ref()?;
+    let queue = context.peer.extras.restoration_queue.as_mut()?;
+    if token.is_queued {
+        queue.push(id, true);
+    } else if queue.presented.len() > 1 && is_presented(context, id) {
+        let (reference, token) = (find_number(context, id)?, token.bytes.clone());
+        context.send_data(&ExportFrame::Expedite { reference, token: &token });
+    }
+    Some(())
+}
+
+/// Whether the host has yet to answer the token of reference `id`.
+fn is_presented(context: &Context, id: ReferenceId) -> bool {
+    context.tables.references.get(id).is_some_and(|held| held.is_restoring && held.import.is_unconfirmed)
+        && find_number(context, id).is_some()
+}
+
+/// Returns `None` for an outdated entry of the session's queue.
+fn take_queued_token<'a>(context: &'a mut Context, id: ReferenceId) -> Option<&'a RestoreToken> {
+    let key = context.link.key();
+    let reference = context.tables.references.get_mut(id).filter(|held| held.is_restoring && held.peer == key)?;
+    let token = reference.token.as_mut()?;
+    std::mem::take(&mut token.is_queued).then_some(token)
+}
+
+fn adopt_restoration(context: &mut Context, restoration: Restoration) {
     for (session, _) in restoration.suspect_sessions {
         context.tables.outbox.push(Task::Import(session, ImportMessage::EndObsoleteSession));
     }
     for id in restoration.references {
-        let held = context.tables.references.get(id).filter(|held| held.is_confirmed());
-        let Some(token) = held.and_then(|held| held.token.as_ref()).map(|token| token.bytes.clone()) else { continue };
-        let reference = context.imports.allocate_number();
-        context.send_data(&ExportFrame::Restore { reference, token: &token });
-        insert_import(context, id, reference);
+        let held = context.tables.references.get_mut(id).filter(|held| held.is_restoring);
+        let Some(token) = held.and_then(|held| held.token.as_mut()) else { continue };
+        token.is_queued = true;
+        context.peer.extras.restoration_queue.get_or_insert_default().push(id, token.is_urgent);
+        restorations::move_reference(context.tables, id, context.link.key());
     }
     for (revoker, ended_session) in restoration.revokers {
         issuer::bind_revokers(context, &[revoker], None);
@@ -252,11 +291,10 @@ pub(in crate::rpc::session) fn find_dialed_generation(context: &Context) -> Opti
 
 /// Repeats a restoration's handshake, unless `error` is the host's answer.
 pub(super) fn handle_failed_handshake(context: &mut Context, error: &ReferenceError) {
-    use SessionError::{HandshakeTimeout, Limit, PortClosed, UnusableAddresses};
     let Some(generation) = find_dialed_generation(context).filter(|_| context.peer.info().is_none()) else { return };
     match error {
-        ReferenceError::Session(HandshakeTimeout { .. } | PortClosed(_) | UnusableAddresses(_) | Limit(_)) => {
-            let is_port_closed = matches!(error, ReferenceError::Session(PortClosed(_)));
+        ReferenceError::Session(cause) if cause.allows_another_handshake() => {
+            let is_port_closed = matches!(cause, SessionError::PortClosed(_));
             restorations::retry_restoration(context.tables, generation, is_port_closed, |delay| {
                 context.link.add_jitter(delay)
             })

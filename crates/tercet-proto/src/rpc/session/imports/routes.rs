@@ -2,6 +2,7 @@
 
 use super::issuer;
 use crate::rpc::frame::ExportFrame;
+use crate::rpc::holder::operations::capacity;
 use crate::rpc::holder::{Capability, Import};
 use crate::rpc::ids::{ReferenceNumber, Route};
 use crate::rpc::session::context::Context;
@@ -23,6 +24,8 @@ pub(super) fn insert_import(context: &mut Context, id: ReferenceId, number: Refe
     if !context.is_loopback() {
         context.tables.node.record_import();
     }
+    // The budget of its giver's session may not wake it.
+    capacity::end_capacity_wait(context.tables, id);
     let (session, reference) = (context.link.key(), &mut context.tables.references[id]);
     (reference.peer, reference.route) = (session, Some(Route { session, number }));
     reference.import.is_unconfirmed = !reference.is_confirmed() || reference.is_restoring;
