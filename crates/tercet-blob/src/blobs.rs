@@ -2,18 +2,18 @@
 
 use std::collections::{HashSet, VecDeque};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::process::Resource;
-use tercet::__private::PeerSemaphore;
+use tercet::__private::{PeerSemaphore, ProcessLocal, RacyLazy};
 use tercet::{Metadata, Node, NodeId, Uri};
 use tokio::task::AbortHandle;
 
 use crate::content::{Content, create_tree_storage};
 use crate::host::HostedBlob;
-use crate::hosted_file::load_file;
+use crate::hosted_file::{LoadedFile, load_file};
 use crate::layout::Layout;
 use crate::mesh::{Member, Uploader};
 use crate::origin::Origin;
@@ -57,11 +57,14 @@ impl Blobs {
     /// The file stays open, so it may be renamed, replaced or removed. If it is modified, fetches of the changed ranges fail.
     pub async fn host_file(&self, path: impl AsRef<Path>) -> Result<BlobRef, BlobError> {
         let path = path.as_ref().to_owned();
-        Ok(self.host_content(run_cancellable(move |cancellation| load_file(&path, None, cancellation)).await?))
+        self.host_content(run_cancellable(move |cancellation| load_file(&path, None, cancellation)).await?)
     }
 
     /// Like [`host_file`](Self::host_file), and keeps the hash tree in the file `tree_path`, so that later calls need not hash
     /// the file unless it has changed. It is meant for the [loader](tercet::NodeBuilder::object_loader) of a persistent blob.
+    ///
+    /// If only the file's change time differs, as after a link or `chgrp`, it returns at once and hashes the file in the background.
+    /// The blob's calls wait for that, which counts as their progress.
     ///
     /// The tree has a thousandth of the file's size. Another kind of file at `tree_path` is an error, and is not replaced.
     pub async fn host_file_with_tree(
@@ -70,8 +73,7 @@ impl Blobs {
         tree_path: impl AsRef<Path>,
     ) -> Result<BlobRef, BlobError> {
         let (path, tree_path) = (path.as_ref().to_owned(), tree_path.as_ref().to_owned());
-        Ok(self
-            .host_content(run_cancellable(move |cancellation| load_file(&path, Some(&tree_path), cancellation)).await?))
+        self.host_content(run_cancellable(move |cancellation| load_file(&path, Some(&tree_path), cancellation)).await?)
     }
 
     /// Hashes `bytes`, and hosts them for as long as a reference exists.
@@ -89,7 +91,7 @@ impl Blobs {
             Content::from_storage(storage, create_tree_storage(Layout::new(length)?)?, length, cancellation)
         })
         .await?;
-        Ok(self.host_content(content))
+        self.host_content(LoadedFile::Current(content))
     }
 
     /// Prepares a fetch of `blob`, which this node must hold. It fails if the host is lost and no peer has the rest, unless the
@@ -123,8 +125,8 @@ impl Blobs {
         &self.node
     }
 
-    fn host_content(&self, content: Content) -> BlobRef {
-        BlobRef::new(&self.node, HostedBlob::new(content, self.traffic().clone(), self.config()))
+    fn host_content(&self, loaded: LoadedFile) -> Result<BlobRef, BlobError> {
+        Ok(BlobRef::new(&self.node, HostedBlob::new(loaded, self.traffic().clone(), self.config())?))
     }
 
     pub(crate) fn traffic(&self) -> &Arc<Traffic> {
@@ -133,9 +135,9 @@ impl Blobs {
 
     /// Waits until the process has the descriptors for another partial file, within the share of the blob's host.
     pub(crate) async fn acquire_save_permit(&self, host_id: Option<NodeId>) -> impl Send + Sync {
-        static PERMITS: LazyLock<PeerSemaphore> = LazyLock::new(PeerSemaphore::default);
+        static PERMITS: RacyLazy<ProcessLocal<PeerSemaphore>> = RacyLazy::new(ProcessLocal::new);
         let descriptor_limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
-        PERMITS.acquire_one((descriptor_limit / DESCRIPTOR_LIMIT_PER_SAVE).max(1) as usize, host_id).await
+        PERMITS.get().acquire_one((descriptor_limit / DESCRIPTOR_LIMIT_PER_SAVE).max(1) as usize, host_id).await
     }
 
     pub(crate) fn create_member(&self, content: &Arc<Content>, metadata: Metadata) -> Member {

@@ -38,6 +38,8 @@ pub(crate) struct Content {
     is_sealed: RwLock<bool>,
     /// Present while `data` is a file that will be synchronized.
     writeback: tokio::sync::Mutex<Option<Writeback>>,
+    /// Called, where blocking is allowed, whenever `data` is found to contradict the hash.
+    change_handler: Option<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Content {
@@ -56,11 +58,16 @@ impl Content {
             last_arrival_at: Mutex::new(Instant::now()),
             is_sealed: RwLock::new(false),
             writeback: None.into(),
+            change_handler: None,
         })
     }
 
     pub fn with_writeback(self, writeback: Writeback) -> Self {
         Self { writeback: Some(writeback).into(), ..self }
+    }
+
+    pub fn with_change_handler(self, handler: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { change_handler: Some(Box::new(handler)), ..self }
     }
 
     /// Hashes the first `length` bytes of `data` into `tree`. It blocks.
@@ -146,8 +153,12 @@ impl Content {
         output.clear();
         output.reserve(self.layout.compute_encoded_length(segment));
         // A file's times do not reveal every change, and other bytes than the blob's may be private.
-        bao::encode_ranges_validated(Adapter(&*self.data), self.outboard(), &to_chunk_ranges(segment), output)
-            .map_err(convert_encode_error)
+        bao::encode_ranges_validated(Adapter(&*self.data), self.outboard(), &to_chunk_ranges(segment), output).map_err(
+            |error| match error {
+                EncodeError::Io(error) if error.kind() != ErrorKind::UnexpectedEof => error,
+                _ => self.report_change(),
+            },
+        )
     }
 
     /// Returns the whole content without a proof.
@@ -155,7 +166,7 @@ impl Content {
         let mut output = vec![0; self.layout.length() as usize];
         self.data.read_at(0, &mut output)?;
         if blake3::hash(&output) != self.hash {
-            return Err(create_change_error());
+            return Err(self.report_change());
         }
         Ok(output)
     }
@@ -170,6 +181,19 @@ impl Content {
             writeback.reserve_bytes(segment.end - segment.start, None).await?;
         }
         self.clone().run_job(move |content| content.decode_segment(segment, encoded)).await
+    }
+
+    /// Verifies and stores the result of [`read_to_end`](Self::read_to_end). That fills no tree, so it cannot be served. It blocks.
+    pub fn write_whole(&self, bytes: &[u8]) -> Result<(), BlobError> {
+        let (_guard, length) = (self.start_write()?, self.layout.length());
+        if bytes.len() as u64 != length || blake3::hash(bytes) != self.hash {
+            return Err(BlobError::InvalidData(format!(
+                "the content does not match its hash and its length of {length}"
+            )));
+        }
+        self.data.write_at(0, bytes)?;
+        self.add_pieces(0..self.layout.piece_count());
+        Ok(())
     }
 
     /// Waits for the writes that are under way, such as those of a piece that was requested twice, and refuses later ones.
@@ -189,10 +213,7 @@ impl Content {
 
     /// The blocking part of [`write_segment`](Self::write_segment).
     pub fn decode_segment(&self, segment: Range<u64>, encoded: impl Read) -> Result<(), BlobError> {
-        let is_sealed = self.is_sealed.read();
-        if *is_sealed {
-            return Err(io::Error::other("the fetch has ended").into());
-        }
+        let _guard = self.start_write()?;
         let result = bao::decode_ranges(encoded, &to_chunk_ranges(&segment), Adapter(&*self.data), self.outboard());
         result.map_err(|error| match (error, self.layout.length()) {
             (DecodeError::Io(error), _) => BlobError::Io(error),
@@ -200,6 +221,17 @@ impl Content {
                 BlobError::InvalidData(format!("bytes {segment:?} do not match the hash and the length of {length}"))
             }
         })
+    }
+
+    fn report_change(&self) -> io::Error {
+        self.change_handler.iter().for_each(|handler| handler());
+        io::Error::new(ErrorKind::InvalidData, "the blob's content has changed since it was hashed")
+    }
+
+    fn start_write(&self) -> io::Result<impl Drop> {
+        Some(self.is_sealed.read())
+            .filter(|is_sealed| !**is_sealed)
+            .ok_or_else(|| io::Error::other("the fetch has ended"))
     }
 
     fn outboard(&self) -> PreOrderOutboard<Adapter<'_>> {
@@ -211,19 +243,8 @@ impl Content {
 pub(crate) fn create_tree_storage(layout: Layout) -> io::Result<Arc<dyn Storage>> {
     Ok(match layout.tree().outboard_size() {
         length @ ..=MAX_MEMORY_TREE_BYTES => Arc::new(MemoryStorage::with_length(length)?),
-        _ => Arc::new(FileStorage::with_offset(tempfile::tempfile()?, 0)),
+        _ => Arc::new(FileStorage::with_offset(Arc::new(tempfile::tempfile()?), 0)),
     })
-}
-
-fn convert_encode_error(error: EncodeError) -> io::Error {
-    match error {
-        EncodeError::Io(error) if error.kind() != ErrorKind::UnexpectedEof => error,
-        _ => create_change_error(),
-    }
-}
-
-fn create_change_error() -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, "the blob's content has changed since it was hashed")
 }
 
 /// Gives a [`Storage`] the traits that `bao_tree` needs.

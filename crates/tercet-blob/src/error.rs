@@ -3,11 +3,12 @@
 use std::io;
 use std::path::Path;
 
-use tercet::{CallError, ReferenceError, RejectReason, StreamError};
+use tercet::{CallError, Limit, ReferenceError, RejectReason, StreamError};
 
 use crate::BlobHash;
 
-/// Why a blob could not be hosted or fetched. The destination of a failed [`save`](crate::Fetch::save) is unchanged.
+/// Why a blob could not be hosted or fetched. The destination of a failed [`save`](crate::Fetch::save) is unchanged,
+/// unless the message says that only the synchronization of its directory has failed.
 #[non_exhaustive]
 #[derive(Debug, thiserror::Error)]
 pub enum BlobError {
@@ -53,11 +54,22 @@ pub enum BlobError {
 impl BlobError {
     /// Returns whether another fetch may succeed once the host is reachable, possibly through a new reference.
     pub fn is_transient(&self) -> bool {
-        use RejectReason::{NotGranted, Refused, UnknownMethod};
+        use RejectReason::{Cancelled, InvalidArguments, NotGranted, Refused, UnknownMethod};
         match self {
-            Self::Call(CallError::NotExecuted(NotGranted { .. } | Refused(_) | UnknownMethod { .. })) => false,
+            Self::Call(CallError::NotExecuted(
+                Cancelled | InvalidArguments(_) | NotGranted { .. } | Refused(_) | UnknownMethod { .. },
+            )) => false,
+            Self::Call(CallError::NotExecuted(RejectReason::Limit(error))) => error.limit != Limit::MetadataBytes,
             Self::Stream(cause) => find_abort_message(cause).is_none(),
             error => matches!(error, Self::Reference(_) | Self::Call(_)),
+        }
+    }
+
+    /// Turns the failure of the source of the host's stream into [`Self::Refused`].
+    pub(crate) fn expose_host_error(self) -> Self {
+        match &self {
+            Self::Stream(cause) if let Some(message) = find_abort_message(cause) => Self::Refused(message.clone()),
+            _ => self,
         }
     }
 
@@ -84,7 +96,7 @@ pub(crate) fn flatten_result<T>(result: Result<Result<T, String>, CallError>) ->
 }
 
 /// Returns the message of a stream that has failed because its source has.
-pub(crate) fn find_abort_message(error: &io::Error) -> Option<&String> {
+fn find_abort_message(error: &io::Error) -> Option<&String> {
     match error.get_ref()?.downcast_ref()? {
         StreamError::Aborted(message) => Some(message),
         _ => None,

@@ -1,6 +1,6 @@
 //! The fetch of one blob.
 
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,23 +9,20 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use scopeguard::ScopeGuard;
-use tercet::{ByteStream, Metadata, ProgressReporter, Remote};
-use tokio::io::AsyncReadExt;
-use tokio::time::Instant;
+use tercet::{Metadata, ProgressReporter, Remote};
 
 use crate::content::{Content, create_tree_storage};
-use crate::error::add_path;
 use crate::layout::{Layout, MAX_BLOB_BYTES};
 use crate::mesh::{Member, download_pieces};
-use crate::origin::{Origin, RECONNECT_DELAY};
+use crate::monitor::{Monitor, report_during};
+use crate::origin::{Body, Opening, Origin, RECONNECT_DELAY};
 use crate::partial::PartialFile;
 use crate::piece_set::PieceSet;
-use crate::protocol::{MAX_INLINE_BYTES, OpenedBlob, SourceRef};
-use crate::storage::{MemoryStorage, run_blocking, run_cancellable};
-use crate::{BlobError, BlobHash, BlobRef, Blobs, Description, Storage, remove_expired_partial_files};
+use crate::storage::{MemoryStorage, run_cancellable};
+use crate::transfer::receive_inline;
+use crate::{BlobError, BlobHash, BlobRef, Blobs, Description, Storage};
 
 const DEFAULT_MAX_MEMORY_BYTES: u64 = 1 << 30;
-const REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// A fetch that has received no byte for this long leaves its partial file to one that waits for it.
 const SUPERSEDE_DELAY: Duration = Duration::from_secs(3);
 
@@ -35,7 +32,7 @@ const SUPERSEDE_DELAY: Duration = Duration::from_secs(3);
 /// While it runs, the node serves the verified pieces to the blob's other recipients. Afterwards it keeps serving them until the
 /// host drops the blob, or for [`serve_timeout`](crate::BlobConfig::serve_timeout) after the last request.
 #[must_use = "a fetch starts only with `save`, `to_bytes` or `write_to`"]
-#[derive(derive_more::Debug)]
+#[derive(Debug)]
 pub struct Fetch {
     blobs: Blobs,
     origin: Origin,
@@ -43,13 +40,8 @@ pub struct Fetch {
     max_length: Option<u64>,
     reconnect_timeout: Duration,
     metadata: Metadata,
-    /// Of the incoming call that awaits the fetch.
-    reporter: Option<ProgressReporter>,
-    /// The latest report of progress.
-    verified_bytes: Option<u64>,
+    monitor: Monitor,
     is_replaced: Arc<Mutex<bool>>,
-    #[debug(skip)]
-    progress_callback: Box<dyn FnMut(Progress) + Send>,
 }
 
 /// How much of a blob a fetch has.
@@ -62,27 +54,17 @@ pub struct Progress {
     pub length: u64,
 }
 
-/// The result of `open_blob`.
-enum Body {
-    /// The verified content of a small blob.
-    Inline(Bytes),
-    Pieces(BlobRef, SourceRef),
-}
-
 impl Fetch {
     pub(crate) fn new(blobs: Blobs, origin: Origin) -> Self {
-        let (reconnect_timeout, progress_callback) = (origin.get_default_timeout(blobs.node()), Box::new(|_| ()));
         Self {
-            reporter: blobs.node().find_progress_reporter(),
+            monitor: Monitor::new(blobs.node().find_progress_reporter()),
+            reconnect_timeout: origin.get_default_timeout(blobs.node()),
             metadata: Metadata::default(),
             blobs,
             origin,
             expected_hash: None,
             max_length: None,
-            reconnect_timeout,
-            verified_bytes: None,
             is_replaced: Arc::default(),
-            progress_callback,
         }
     }
 
@@ -96,21 +78,23 @@ impl Fetch {
         Self { max_length: Some(byte_count), ..self }
     }
 
-    /// Sets how long a fetch that has lost its host keeps trying without progress. Default: 60 s for
+    /// Sets how long a fetch that has lost its host keeps trying to reach it. Default: 60 s for
     /// [`fetch_uri`](Blobs::fetch_uri), and `stream_queue_timeout` for a persistent blob. Other fetches do not try again.
     pub fn reconnect_timeout(self, timeout: Duration) -> Self {
         Self { reconnect_timeout: timeout, ..self }
     }
 
     /// Calls `callback` once the length is known, and whenever more bytes are verified. It must not block.
-    pub fn on_progress(self, callback: impl FnMut(Progress) + Send + 'static) -> Self {
-        Self { progress_callback: Box::new(callback), ..self }
+    pub fn on_progress(mut self, callback: impl FnMut(Progress) + Send + 'static) -> Self {
+        self.monitor.callback = Box::new(callback);
+        self
     }
 
     /// Restarts the timeout of that incoming call whenever the fetch advances. Default: the call whose handler has created the
     /// fetch, so only a task that the handler has spawned needs this.
-    pub fn report_to(self, reporter: ProgressReporter) -> Self {
-        Self { reporter: Some(reporter), ..self }
+    pub fn report_to(mut self, reporter: ProgressReporter) -> Self {
+        self.monitor.reporter = Some(reporter);
+        self
     }
 
     /// Adds `key` to the metadata of every call of the fetch, **to other recipients too**. The metadata of the blob's reference
@@ -131,70 +115,36 @@ impl Fetch {
     /// An interrupted fetch leaves partial files in a hidden directory beside `path`, from which the next fetch of the same
     /// content to `path` continues. Fetches to one path run one after another, but one that has received
     /// nothing for 3 s gives way, as [`BlobError::Superseded`]. Links and access rights are treated as
-    /// by [`ByteStream::save`].
+    /// by [`ByteStream::save`](tercet::ByteStream::save).
     pub async fn save(mut self, path: impl AsRef<Path>) -> Result<Description, BlobError> {
-        let path = path.as_ref();
-        let (description, host) = match self.open(MAX_BLOB_BYTES).await? {
-            (description, Body::Inline(bytes)) => {
-                let result = ByteStream::from(bytes).save_with_sync(path, true, self.is_replaced).await;
-                // The other errors name the path already.
-                let name_file =
-                    |error: io::Error| if error.raw_os_error().is_some() { add_path(error, path) } else { error };
-                return Ok(result.map(|_| description).map_err(name_file)?);
-            }
-            (description, Body::Pieces(blob, source)) => (description, (blob, source)),
-        };
-        self.save_pieces(description, host, path).await.map(|()| description).map_err(|error| error.add_path(path))
+        self.save_file(path.as_ref()).await.map_err(|error| error.add_path(path.as_ref()))
     }
 
     /// Returns the blob's content.
     pub async fn to_bytes(mut self) -> Result<Bytes, BlobError> {
-        match self.open(DEFAULT_MAX_MEMORY_BYTES).await? {
-            (_, Body::Inline(bytes)) => Ok(bytes),
-            (description, Body::Pieces(blob, source)) => {
-                let storage = Arc::new(MemoryStorage::with_length(description.length)?);
-                let member = self.write_pieces(description, (blob, source), storage.clone()).await?;
-                self.blobs.serve_in_background(member, description.length);
-                Ok(storage.freeze())
-            }
-        }
+        let blob = self.origin.connect(self.blobs.node(), &self.metadata).await?;
+        let (description, body) = self.open(blob, DEFAULT_MAX_MEMORY_BYTES).await?;
+        let storage = Arc::new(MemoryStorage::with_length(description.length)?);
+        self.write_content(description, body, storage.clone(), description.length).await?;
+        Ok(storage.freeze())
     }
 
     /// Writes the blob to `storage`, from offset 0. The node reads it back for as long as it serves the blob.
     ///
     /// Nothing is written after this future has ended or is dropped, so a drop waits for the writes that are under way.
     pub async fn write_to(mut self, storage: Arc<dyn Storage>) -> Result<Description, BlobError> {
-        let (description, body) = self.open(MAX_BLOB_BYTES).await?;
-        match body {
-            Body::Inline(bytes) => write_inline(storage, bytes).await?,
-            Body::Pieces(blob, source) => {
-                let member = self.write_pieces(description, (blob, source), storage).await?;
-                self.blobs.serve_in_background(member, 0);
-            }
-        }
-        Ok(description)
-    }
-
-    async fn open(&mut self, default_max_length: u64) -> Result<(Description, Body), BlobError> {
-        let started_at = Instant::now();
-        loop {
-            match self.try_open(default_max_length).await {
-                Err(error)
-                    if error.is_transient()
-                        && self.origin.is_restorable()
-                        && started_at.elapsed() < self.reconnect_timeout =>
-                {
-                    tokio::time::sleep(RECONNECT_DELAY).await
-                }
-                result => return result,
-            }
-        }
-    }
-
-    async fn try_open(&mut self, default_max_length: u64) -> Result<(Description, Body), BlobError> {
         let blob = self.origin.connect(self.blobs.node(), &self.metadata).await?;
-        let OpenedBlob { description, content, source } = blob.open_blob().cancel_on_drop().await?;
-        let Description { hash, length } = description;
+        let (description, body) = self.open(blob, MAX_BLOB_BYTES).await?;
+        self.write_content(description, body, storage, 0).await.map(|()| description)
+    }
+
+    async fn open(&mut self, blob: BlobRef, default_max_length: u64) -> Result<(Description, Body), BlobError> {
+        self.monitor.start();
+        let opening = match blob.open_blob().cancel_on_drop().await {
+            Ok(opened) => Opening { blob, opened },
+            Err(error) => self.reconnect(error.into()).await?,
+        };
+        let description @ Description { hash, length } = opening.opened.description;
         let max_length = self.max_length.unwrap_or(default_max_length).min(MAX_BLOB_BYTES);
         if length > max_length {
             return Err(BlobError::TooLong { length, max_length });
@@ -202,158 +152,136 @@ impl Fetch {
         if let Some(expected) = self.expected_hash.filter(|&expected| expected != hash) {
             return Err(BlobError::UnexpectedHash { expected, actual: hash });
         }
-        match (content, source, length <= MAX_INLINE_BYTES) {
-            (Some(stream), _, true) => Ok((description, Body::Inline(self.read_inline(stream, description).await?))),
-            (_, Some(source), false) => Ok((description, Body::Pieces(blob, source))),
-            _ => Err(BlobError::InvalidData(format!("`open_blob` returned the wrong form for a length of {length}"))),
-        }
+        Ok((description, opening.into_body(description)?))
     }
 
-    async fn read_inline(&mut self, stream: ByteStream, description: Description) -> Result<Bytes, BlobError> {
-        let Description { hash, length } = description;
-        let mut bytes = Vec::with_capacity(length as usize + 1);
-        stream.take(length + 1).read_to_end(&mut bytes).await.map_err(BlobError::Stream)?;
-        self.blobs.traffic().record_receipt(bytes.len() as u64, None);
-        if bytes.len() as u64 != length || BlobHash::compute(&bytes) != hash {
-            return Err(BlobError::InvalidData(format!(
-                "the content does not match its hash and its length of {length}"
-            )));
+    /// Opens the blob again after `error`, or returns that if it is permanent or the host stays away.
+    async fn reconnect(&mut self, error: BlobError) -> Result<Opening, BlobError> {
+        if !error.is_transient() || !self.origin.can_reopen() {
+            return Err(error);
         }
-        (self.progress_callback)(Progress { verified_bytes: length, length });
-        Ok(bytes.into())
+        self.monitor.record_host_loss();
+        let reopen = self.origin.reopen(self.blobs.node(), &self.metadata);
+        tokio::time::timeout(self.compute_reconnect_time(), reopen).await.unwrap_or(Err(error))
     }
 
-    async fn save_pieces(
-        &mut self,
-        description: Description,
-        host: (BlobRef, SourceRef),
-        path: &Path,
-    ) -> Result<(), BlobError> {
-        let blobs = self.blobs.clone();
-        let host_id = host.1.object_id().map(|id| id.host());
+    fn compute_reconnect_time(&self) -> Duration {
+        self.monitor.compute_reconnect_time(self.reconnect_timeout, self.blobs.node().config().stream_queue_timeout)
+    }
+
+    /// The blob is opened only under the lock, so no save overtakes an earlier one, and no stream waits unread.
+    async fn save_file(&mut self, path: &Path) -> Result<Description, BlobError> {
+        let (blobs, reporter) = (self.blobs.clone(), self.monitor.reporter.clone());
+        let blob = self.origin.connect(blobs.node(), &self.metadata).await?;
+        if blob.object_id().is_none() {
+            blob.ready().await?;
+        }
+        let host_id = blob.object_id().map(|id| id.host());
         // Both waits end when other saves do, which have timeouts of their own.
-        let _permit = report_during(self.reporter.as_ref(), blobs.acquire_save_permit(host_id)).await;
-        let file = Arc::new(report_during(self.reporter.as_ref(), PartialFile::lock(path)).await?);
-        let file = scopeguard::guard(file, |file| blobs.schedule_expiry(file.destination_directory()));
+        let _permit = report_during(reporter.as_ref(), blobs.acquire_save_permit(host_id)).await;
+        let file = Arc::new(report_during(reporter.as_ref(), PartialFile::lock(path)).await?);
+        let mut state = scopeguard::guard((self, file), |(fetch, file)| match fetch.has_verified_bytes(&file) {
+            true => blobs.schedule_expiry(file.destination_directory()),
+            false => {
+                _ = tokio::runtime::Handle::try_current().map(|runtime| runtime.spawn_blocking(move || file.remove()))
+            }
+        });
+        let (fetch, file) = &mut *state;
         let result = tokio::select! {
-            result = self.complete_file(description, host, &file) => result,
+            result = fetch.complete_file(blob, file) => result,
             () = file.keep_lock() => Err(BlobError::Superseded),
         };
-        let Err(error) = result else {
-            ScopeGuard::into_inner(file);
-            return Ok(());
-        };
-        // A full disk needs the space back.
-        let is_disk_full = matches!(&error, BlobError::Io(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded));
-        if is_disk_full || self.verified_bytes == Some(0) || matches!(error, BlobError::InvalidData(_)) {
-            let file = ScopeGuard::into_inner(file);
+        let is_kept = result.as_ref().is_err_and(|error| match error {
+            // A full disk needs the space back.
+            BlobError::Io(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => false,
+            BlobError::InvalidData(_) => false,
+            _ => fetch.has_verified_bytes(file) && file.can_be_continued(),
+        });
+        if !is_kept {
+            let (_, file) = ScopeGuard::into_inner(state);
             _ = tokio::task::spawn_blocking(move || file.remove()).await;
         }
-        Err(error)
-    }
-
-    async fn complete_file(
-        &mut self,
-        description: Description,
-        host: (BlobRef, SourceRef),
-        file: &Arc<PartialFile>,
-    ) -> Result<(), BlobError> {
-        let (loaded_file, lifetime) = (file.clone(), self.blobs.config().partial_file_lifetime);
-        let load = run_cancellable(move |cancellation| {
-            _ = remove_expired_partial_files(loaded_file.destination_directory(), lifetime);
-            loaded_file.load_content(description, cancellation).map(Arc::new)
-        });
-        let content = report_during(self.reporter.as_ref(), load).await?;
-        let member = self.download(&content, host, || file.has_waiter()).await?;
-        report_during(self.reporter.as_ref(), file.clone().commit(&content, self.is_replaced.clone())).await?;
-        self.blobs.serve_in_background(member, 0);
-        Ok(())
-    }
-
-    async fn write_pieces(
-        &mut self,
-        description: Description,
-        host: (BlobRef, SourceRef),
-        storage: Arc<dyn Storage>,
-    ) -> Result<Member, BlobError> {
-        let content =
-            Arc::new(Content::new(description, storage, create_tree_storage(Layout::new(description.length)?)?)?);
-        let guard = scopeguard::guard(&content, |content| content.stop_writes());
-        let result = self.download(&content, host, || false).await;
-        content.seal().await?;
-        ScopeGuard::into_inner(guard);
         result
     }
 
-    /// Completes `content`, through as many references to the host as that takes.
+    /// Those of an earlier fetch count until they have been verified again.
+    fn has_verified_bytes(&self, file: &PartialFile) -> bool {
+        self.monitor.verified_bytes.map_or(file.is_adopted, |byte_count| byte_count > 0)
+    }
+
+    async fn complete_file(&mut self, blob: BlobRef, file: &Arc<PartialFile>) -> Result<Description, BlobError> {
+        let has_waiter = || file.has_waiter();
+        let (description, body) = tokio::select! {
+            result = self.open(blob, MAX_BLOB_BYTES) => result?,
+            () = tokio::time::sleep(SUPERSEDE_DELAY).then(|()| wait_for_waiter(has_waiter)) => return Err(BlobError::Superseded),
+        };
+        let (loaded_file, lifetime) = (file.clone(), self.blobs.config().partial_file_lifetime);
+        let load = run_cancellable(move |cancellation| {
+            loaded_file.remove_expired_neighbors(lifetime);
+            loaded_file.load_content(description, cancellation).map(Arc::new)
+        });
+        let content = report_during(self.monitor.reporter.as_ref(), load).await?;
+        let member = self.download(&content, body, has_waiter).await?;
+        report_during(self.monitor.reporter.as_ref(), file.commit(&content, self.is_replaced.clone())).await?;
+        member.into_iter().for_each(|member| self.blobs.serve_in_background(member, 0));
+        Ok(description)
+    }
+
+    /// `storage` holds `memory_bytes` while the copy is served.
+    async fn write_content(
+        &mut self,
+        description: Description,
+        body: Body,
+        storage: Arc<dyn Storage>,
+        memory_bytes: u64,
+    ) -> Result<(), BlobError> {
+        let content =
+            Arc::new(Content::new(description, storage, create_tree_storage(Layout::new(description.length)?)?)?);
+        let guard = scopeguard::guard(&content, |content| content.stop_writes());
+        let result = self.download(&content, body, || false).await;
+        content.seal().await?;
+        ScopeGuard::into_inner(guard);
+        result?.into_iter().for_each(|member| self.blobs.serve_in_background(member, memory_bytes));
+        Ok(())
+    }
+
+    /// Completes `content`, through as many references to the host as that takes. An inline blob has no member.
     async fn download(
         &mut self,
         content: &Arc<Content>,
-        mut host: (BlobRef, SourceRef),
+        mut body: Body,
         has_waiter: impl Fn() -> bool,
-    ) -> Result<Member, BlobError> {
-        let Self { blobs, origin, reconnect_timeout, metadata, reporter, progress_callback, .. } = self;
-        let reported_bytes = &mut self.verified_bytes;
-        let mut member = blobs.create_member(content, metadata.clone());
-        let mut reported_arrival_at = *content.last_arrival_at.lock();
-        let (layout, mut last_progress_at) = (content.layout(), Instant::now());
-        let reopen = || origin.reopen(blobs.node(), metadata, content.description());
+    ) -> Result<Option<Member>, BlobError> {
+        let mut member = None;
         loop {
-            let (source, may_reopen) =
-                (host.1.clone(), origin.can_reopen() && last_progress_at.elapsed() < *reconnect_timeout);
-            let report_progress = |pieces: &PieceSet| {
-                let verified_bytes = layout.count_bytes(pieces);
-                if reported_bytes.replace(verified_bytes) != Some(verified_bytes) {
-                    last_progress_at = Instant::now();
-                    progress_callback(Progress { verified_bytes, length: layout.length() });
-                }
-                let arrival_at = *content.last_arrival_at.lock();
-                if arrival_at >= reported_arrival_at + REPORT_INTERVAL {
-                    reported_arrival_at = arrival_at;
-                    reporter.iter().for_each(ProgressReporter::report_progress);
-                }
-                let is_superseded = last_progress_at.max(arrival_at).elapsed() >= SUPERSEDE_DELAY && has_waiter();
+            let may_reopen = self.origin.can_reopen() && !self.compute_reconnect_time().is_zero();
+            let Self { blobs, origin, metadata, monitor, .. } = self;
+            let report_progress = |pieces: &PieceSet, wait| {
+                let is_superseded = monitor.record_state(content, pieces, wait) >= SUPERSEDE_DELAY && has_waiter();
                 if is_superseded { Err(BlobError::Superseded) } else { Ok(()) }
             };
-            // The peers go on delivering while the host restarts.
-            let result = tokio::select! {
-                result = download_pieces(blobs, &host.0, host.1, &mut member, content, report_progress) => result,
-                Ok(new_host) = source.closed().then(|_| reopen()), if may_reopen => {
-                    host = new_host;
-                    continue;
+            let result = match body {
+                Body::Inline(stream) => receive_inline(stream, content, blobs.traffic(), report_progress).await,
+                Body::Pieces(blob, source) => {
+                    let member = member.get_or_insert_with(|| blobs.create_member(content, metadata.clone()));
+                    // The peers go on delivering while the host restarts.
+                    tokio::select! {
+                        result = download_pieces(blobs, &blob, source.clone(), member, content, report_progress) => result,
+                        Ok(opening) = source.closed().then(|_| origin.reopen(blobs.node(), metadata)), if may_reopen => {
+                            body = opening.into_body(content.description())?;
+                            continue;
+                        }
+                    }
                 }
             };
-            let error = match result {
-                Ok(()) => return Ok(member),
-                Err(error) if error.is_transient() && origin.can_reopen() => error,
-                Err(error) => return Err(error),
-            };
-            host = tokio::select! {
-                result = reopen() => result?,
-                () = tokio::time::sleep(reconnect_timeout.saturating_sub(last_progress_at.elapsed())) => return Err(error),
+            let Err(error) = result else { return Ok(member) };
+            body = tokio::select! {
+                biased;
+                result = self.reconnect(error) => result?.into_body(content.description())?,
                 () = wait_for_waiter(&has_waiter) => return Err(BlobError::Superseded),
             };
         }
     }
-}
-
-/// Counts the whole of `work`, which is local, as progress.
-async fn report_during<T>(reporter: Option<&ProgressReporter>, work: impl Future<Output = T>) -> T {
-    let Some(reporter) = reporter else { return work.await };
-    let mut work = std::pin::pin!(work);
-    loop {
-        match tokio::time::timeout(5 * REPORT_INTERVAL, &mut work).await {
-            Ok(output) => return output,
-            Err(_) => reporter.report_progress(),
-        }
-    }
-}
-
-/// A drop prevents the write, or waits for it.
-async fn write_inline(storage: Arc<dyn Storage>, bytes: Bytes) -> io::Result<()> {
-    let storage = Arc::new(Mutex::new(Some(storage)));
-    let _guard = scopeguard::guard(storage.clone(), |storage| drop(storage.lock().take()));
-    run_blocking(move || storage.lock().as_ref().map_or(Ok(()), |storage| storage.write_at(0, &bytes))).await
 }
 
 async fn wait_for_waiter(has_waiter: impl Fn() -> bool) {

@@ -1,15 +1,20 @@
 //! The objects of a blob's host.
 
+use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::stream;
 use parking_lot::Mutex;
 use tercet::{ByteStream, Context, Grant, ReferenceState, Remote};
+use tokio::sync::SetOnce;
 use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::content::Content;
+use crate::hosted_file::LoadedFile;
 use crate::mesh::{Link, Links, Role, SourceObject, Tracker, Uploader};
+use crate::monitor::report_during;
 use crate::protocol::{
     Blob, Introduction, Joined, MAX_INLINE_BYTES, MAX_PEERS, Membership, MembershipRef, OpenedBlob, Peers, SourceRef,
 };
@@ -21,28 +26,50 @@ const MIN_SOURCE_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Dropping it releases the members' sources, which ends their serving.
 pub(crate) struct HostedBlob {
-    content: Arc<Content>,
+    /// Empty while a file is hashed again.
+    copy: Arc<SetOnce<HostedCopy>>,
+    _hashing_guard: Option<DropGuard>,
     traffic: Arc<Traffic>,
-    uploader: Arc<Uploader>,
     tracker: Arc<Mutex<Tracker<SourceRef>>>,
     source_lifetime: Duration,
 }
 
+struct HostedCopy {
+    content: Arc<Content>,
+    uploader: Arc<Uploader>,
+}
+
 impl HostedBlob {
-    pub fn new(content: Content, traffic: Arc<Traffic>, config: &BlobConfig) -> Self {
+    pub fn new(loaded: LoadedFile, traffic: Arc<Traffic>, config: &BlobConfig) -> io::Result<Self> {
+        let copy = Arc::new(SetOnce::new());
+        let (cell, sender_traffic, misbehavior) = (copy.clone(), traffic.clone(), config.misbehavior);
+        let set_content = move |content: Content| {
+            let content = Arc::new(content);
+            let sender = Sender::new(content.clone(), sender_traffic, None, misbehavior);
+            _ = cell.set(HostedCopy { uploader: Uploader::new(sender, content.layout(), true), content });
+        };
+        let mut _hashing_guard = None;
+        match loaded {
+            LoadedFile::Current(content) => set_content(content),
+            // The shutdown of a runtime would wait for a job of its blocking pool, or discard it.
+            LoadedFile::Unconfirmed(tree) => {
+                let cancellation = CancellationToken::new();
+                _hashing_guard = Some(cancellation.clone().drop_guard());
+                let builder = std::thread::Builder::new().name("tercet-hash".into());
+                builder.spawn(move || set_content(tree.rebuild(&cancellation)))?;
+            }
+        }
         traffic.statistics.lock().hosted_blob_count += 1;
-        let content = Arc::new(content);
-        let sender = Sender::new(content.clone(), traffic.clone(), None, config.misbehavior);
-        let uploader = Uploader::new(sender, content.layout(), true);
         let tracker = Tracker::new(|source: &SourceRef| source.state() == ReferenceState::Healthy);
         let source_lifetime = config.source_lifetime.max(MIN_SOURCE_LIFETIME);
-        Self { content, traffic, uploader, tracker: Arc::new(Mutex::new(tracker)), source_lifetime }
+        Ok(Self { copy, _hashing_guard, traffic, tracker: Arc::new(Mutex::new(tracker)), source_lifetime })
     }
 
-    /// It is returned through the caller's gift, so it ends with that gift.
-    fn create_source(&self, context: &Context) -> SourceRef {
-        let role = Role::Host { recipient: context.caller() };
-        SourceRef::new(context.node(), SourceObject { uploader: self.uploader.clone(), role })
+    async fn wait_for_copy(&self, context: &Context) -> &HostedCopy {
+        match self.copy.get() {
+            Some(copy) => copy,
+            None => report_during(Some(&context.progress_reporter()), self.copy.wait()).await,
+        }
     }
 }
 
@@ -53,17 +80,20 @@ impl Drop for HostedBlob {
 }
 
 impl Blob for HostedBlob {
-    async fn get_description(&self) -> Description {
-        self.content.description()
+    async fn get_description(&self, context: Context) -> Description {
+        self.wait_for_copy(&context).await.content.description()
     }
 
     async fn open_blob(&self, context: Context) -> OpenedBlob {
-        let description = self.content.description();
+        let HostedCopy { content, uploader } = self.wait_for_copy(&context).await;
+        let description = content.description();
         if description.length > MAX_INLINE_BYTES {
-            return OpenedBlob { description, content: None, source: Some(self.create_source(&context)) };
+            // It is returned through the caller's gift, so it ends with that gift.
+            let object = SourceObject { uploader: uploader.clone(), role: Role::Host { recipient: context.caller() } };
+            return OpenedBlob { description, content: None, source: Some(SourceRef::new(context.node(), object)) };
         }
         // It is read only when its bytes can leave.
-        let (content, traffic) = (self.content.clone(), self.traffic.clone());
+        let (content, traffic) = (content.clone(), self.traffic.clone());
         let stream = ByteStream::from_stream(stream::once(async move {
             let bytes = content.run_job(Content::read_to_end).await?;
             traffic.statistics.lock().sent_bytes += description.length;

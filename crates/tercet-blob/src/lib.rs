@@ -41,6 +41,7 @@ mod hosted_file;
 mod layout;
 mod location;
 mod mesh;
+mod monitor;
 mod origin;
 mod partial;
 mod piece_set;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tercet::{Metadata, Node, Reconnecting, ReferenceError, ReferenceState, Remote, SessionError, Uri};
+use tercet::{ByteStream, Metadata, Node, Reconnecting, ReferenceError, ReferenceState, Remote, SessionError, Uri};
 
-use crate::protocol::{OpenedBlob, SourceRef, add_metadata};
+use crate::protocol::{MAX_INLINE_BYTES, OpenedBlob, SourceRef, add_metadata};
 use crate::{BlobError, BlobRef, Description};
 
 pub(crate) const RECONNECT_DELAY: Duration = Duration::from_millis(200);
@@ -14,6 +14,34 @@ const DEFAULT_URI_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) enum Origin {
     Reference(BlobRef),
     Uri(Uri),
+}
+
+/// The host's answer to `open_blob`.
+pub(crate) struct Opening {
+    pub blob: BlobRef,
+    pub opened: OpenedBlob,
+}
+
+/// How the host sends the content.
+pub(crate) enum Body {
+    Inline(ByteStream),
+    Pieces(BlobRef, SourceRef),
+}
+
+impl Opening {
+    /// Fails unless the host has announced `expected`, in the form that belongs to its length.
+    pub fn into_body(self, expected: Description) -> Result<Body, BlobError> {
+        let OpenedBlob { description, content, source } = self.opened;
+        if description != expected {
+            return Err(BlobError::UnexpectedHash { expected: expected.hash, actual: description.hash });
+        }
+        let length = description.length;
+        match (content, source, length <= MAX_INLINE_BYTES) {
+            (Some(stream), _, true) => Ok(Body::Inline(stream)),
+            (_, Some(source), false) => Ok(Body::Pieces(self.blob, source)),
+            _ => Err(BlobError::InvalidData(format!("`open_blob` returned the wrong form for a length of {length}"))),
+        }
+    }
 }
 
 impl Origin {
@@ -26,7 +54,7 @@ impl Origin {
     }
 
     /// Returns whether it is the reference of a persistent blob, and has not broken.
-    pub fn is_restorable(&self) -> bool {
+    fn is_restorable(&self) -> bool {
         let Self::Reference(blob) = self else { return false };
         blob.object_id().is_some_and(|id| id.is_persistent())
             && !matches!(blob.state(), ReferenceState::Failed(_) | ReferenceState::Broken(_))
@@ -44,13 +72,8 @@ impl Origin {
         }
     }
 
-    /// Waits until the host is reachable again, and returns its new source of the `expected` content.
-    pub async fn reopen(
-        &self,
-        node: &Node,
-        metadata: &Metadata,
-        expected: Description,
-    ) -> Result<(BlobRef, SourceRef), BlobError> {
+    /// Waits until the host is reachable again, and opens its blob.
+    pub async fn reopen(&self, node: &Node, metadata: &Metadata) -> Result<Opening, BlobError> {
         loop {
             tokio::time::sleep(RECONNECT_DELAY).await;
             let blob = match self {
@@ -62,12 +85,7 @@ impl Origin {
             };
             let blob = add_metadata(blob, metadata);
             match blob.open_blob().cancel_on_drop().await.map_err(BlobError::from) {
-                Ok(OpenedBlob { description, source: Some(source), .. }) if description == expected => {
-                    return Ok((blob, source));
-                }
-                Ok(opened) => {
-                    return Err(BlobError::UnexpectedHash { expected: expected.hash, actual: opened.description.hash });
-                }
+                Ok(opened) => return Ok(Opening { blob, opened }),
                 Err(error) if error.is_transient() && self.can_reopen() => {}
                 Err(error) => {
                     let (ReferenceState::Failed(cause) | ReferenceState::Broken(cause)) = blob.state() else {

@@ -26,7 +26,7 @@ const FETCH_METHODS: [&str; 7] =
 #[tercet::interface(concurrent)]
 pub trait Blob {
     /// Returns the hash and the length.
-    async fn get_description(&self) -> Description;
+    async fn get_description(&self, context: Context) -> Description;
     /// Starts a fetch.
     async fn open_blob(&self, context: Context) -> OpenedBlob;
     /// Introduces the caller to other recipients, and `source`, which the caller must host, to later ones.

@@ -1,8 +1,10 @@
 //! Where a blob's bytes are kept.
 
+use std::borrow::Borrow;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -27,25 +29,26 @@ pub trait Storage: Send + Sync + 'static {
     }
 }
 
-pub(crate) struct FileStorage {
-    file: File,
+/// `F` is a file, or owns one.
+pub(crate) struct FileStorage<F> {
+    file: Arc<F>,
     /// The offset in the file of the storage's first byte.
     start: u64,
 }
 
-impl FileStorage {
-    pub fn with_offset(file: File, start: u64) -> Self {
+impl<F> FileStorage<F> {
+    pub fn with_offset(file: Arc<F>, start: u64) -> Self {
         Self { file, start }
     }
 }
 
-impl Storage for FileStorage {
+impl<F: Borrow<File> + Send + Sync + 'static> Storage for FileStorage<F> {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, self.start + offset)
+        F::borrow(&self.file).read_exact_at(buffer, self.start + offset)
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(data, self.start + offset)
+        F::borrow(&self.file).write_all_at(data, self.start + offset)
     }
 }
 

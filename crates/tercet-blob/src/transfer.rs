@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::buffer_pool::Buffer;
 use crate::content::Content;
 use crate::error::flatten_result;
+use crate::monitor::Wait;
 use crate::piece_set::PieceSet;
 use crate::protocol::SourceRef;
 use crate::traffic::Traffic;
@@ -22,6 +23,7 @@ use crate::{BlobError, Misbehavior};
 
 /// Under an upload limit, a stream's bytes leave in slices of this duration, so that its receiver sees steady progress.
 const SLICE_DURATION: Duration = Duration::from_millis(10);
+const INLINE_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Encodes the reads of one copy.
 pub(crate) struct Sender {
@@ -47,7 +49,7 @@ impl Sender {
     }
 
     pub fn close(&self) {
-        self.content.lock().take();
+        let _content = self.content.lock().take();
     }
 
     pub fn create_stream(self: Arc<Self>, pieces: &PieceSet, start_offset: u64) -> io::Result<ByteStream> {
@@ -92,6 +94,27 @@ impl Sender {
         self.traffic.statistics.lock().sent_bytes += byte_count;
         Ok(Bytes::from_owner(encoded))
     }
+}
+
+/// Verifies and stores the stream of a whole blob. It calls `report_progress` before, afterwards, and several times a second.
+pub(crate) async fn receive_inline(
+    mut stream: ByteStream,
+    content: &Arc<Content>,
+    traffic: &Traffic,
+    mut report_progress: impl FnMut(&PieceSet, Option<Wait>) -> Result<(), BlobError>,
+) -> Result<(), BlobError> {
+    let length = content.layout().length() as usize;
+    let mut bytes = Vec::with_capacity(length);
+    while bytes.len() <= length {
+        report_progress(&content.pieces(), Some(Wait::Stream))?;
+        let Ok(result) = tokio::time::timeout(INLINE_REPORT_INTERVAL, stream.chunk()).await else { continue };
+        let Some(chunk) = result.map_err(|error| BlobError::Stream(error).expose_host_error())? else { break };
+        *content.last_arrival_at.lock() = Instant::now();
+        bytes.extend_from_slice(&chunk[..chunk.len().min(length + 1 - bytes.len())]);
+    }
+    traffic.record_receipt(bytes.len() as u64, None);
+    content.clone().run_job(move |content| content.write_whole(&bytes)).await?;
+    report_progress(&content.pieces(), None)
 }
 
 /// Verifies and stores the stream of one read.

@@ -12,9 +12,11 @@ use tercet_blob::{BlobConfig, Blobs, Misbehavior};
 async fn saves_beyond_the_descriptor_limit_wait() -> Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: Some(128), ..getrlimit(Resource::Nofile) })?;
     let (blobs, directory) = (Blobs::new(&Node::builder().start().await?, BlobConfig::default()), tempfile::tempdir()?);
-    let blob = blobs.host_bytes(vec![7; 300_000]).await?;
-    try_join_all((0..80).map(|index| blobs.fetch(&blob).save(directory.path().join(index.to_string())))).await?;
-    assert_eq!(directory.path().read_dir()?.count(), 80);
+    for (length, count) in [(300_000, 80), (1000, 300)] {
+        let blob = blobs.host_bytes(vec![7; length]).await?;
+        try_join_all((0..count).map(|index| blobs.fetch(&blob).save(directory.path().join(index.to_string())))).await?;
+        assert_eq!(directory.path().read_dir()?.count(), count);
+    }
     Ok(())
 }
 

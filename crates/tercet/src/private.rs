@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 
 pub use serde;
 use serde::Serialize;
-pub use tercet_proto::MethodName;
+pub use tercet_proto::{MethodName, RacyLazy};
 
 use crate::Pipeline;
 pub use crate::builtin::{BuiltinExecutor, BuiltinJob};
@@ -12,6 +12,7 @@ pub use crate::call::Method;
 pub use crate::disk::{Directory, DurableFile, FileId, OpenFileId, StagedFile};
 use crate::object::HandlerResult;
 pub use crate::object::{Handler, encode_result, host_object};
+pub use crate::process_local::ProcessLocal;
 pub use crate::reflection::TypeCollector;
 pub use crate::stream::{Destination, PeerSemaphore, Upstream, Writeback};
 pub use crate::summary::DESCRIBE_METHOD;

@@ -3,18 +3,21 @@
 use tercet_proto::RacyLazy;
 
 /// The values of a process's ancestors precede its own, and are never used again.
-pub(crate) struct ProcessLocal<T> {
+pub struct ProcessLocal<T> {
     process_id: u32,
     value: T,
     next: RacyLazy<Self>,
 }
 
 impl<T: Default> ProcessLocal<T> {
-    pub(crate) fn new() -> Self {
+    /// Creates the value of this process.
+    #[expect(clippy::new_without_default, reason = "it only initializes statics")]
+    pub fn new() -> Self {
         Self { process_id: std::process::id(), value: T::default(), next: RacyLazy::new(Self::new) }
     }
 
-    pub(crate) fn get(&self) -> &T {
+    /// Returns the value of this process.
+    pub fn get(&self) -> &T {
         if self.process_id == std::process::id() { &self.value } else { self.next.get() }
     }
 }

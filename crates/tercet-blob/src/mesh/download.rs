@@ -18,7 +18,8 @@ use super::sources::{Source, Sources};
 use super::uploader::{ADMISSION_TIMEOUT, OFFER_TIMEOUT, PeerMessage, Uploader};
 use super::window::{Distance, Windows};
 use crate::content::Content;
-use crate::error::{find_abort_message, flatten_result};
+use crate::error::flatten_result;
+use crate::monitor::Wait;
 use crate::piece_set::PieceSet;
 use crate::protocol::{BlobRef, EndedOffer, Introduction, Offer, OfferRequest, Peers, SourceRef, add_metadata};
 use crate::transfer::Receiver;
@@ -50,7 +51,7 @@ pub(crate) async fn download_pieces(
     host_source: SourceRef,
     member: &mut Member,
     content: &Arc<Content>,
-    mut report_progress: impl FnMut(&PieceSet) -> Result<(), BlobError>,
+    mut report_progress: impl FnMut(&PieceSet, Option<Wait>) -> Result<(), BlobError>,
 ) -> Result<(), BlobError> {
     let Member { registration, messages, uploader } = member;
     let host_source = add_metadata(host_source, blob.call_metadata());
@@ -61,7 +62,7 @@ pub(crate) async fn download_pieces(
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let pieces = content.pieces();
-        report_progress(&pieces)?;
+        report_progress(&pieces, download.is_queued().then_some(Wait::Admission))?;
         if pieces.is_full() {
             return Ok(());
         }
@@ -122,6 +123,18 @@ impl<'a> Download<'a> {
         };
         download.request_offers(now);
         download
+    }
+
+    /// Whether it has nothing to read because the host, which answers, makes it no offer.
+    fn is_queued(&self) -> bool {
+        let is_answering = |host: &Source| {
+            host.pending_request.is_some()
+                && !host.has_failed()
+                && matches!(host.reference.state(), ReferenceState::Healthy | ReferenceState::Draining)
+        };
+        self.reads.iter().next().is_none()
+            && self.last_progress_at.elapsed() >= OFFER_TIMEOUT
+            && self.sources.get(SourceKey::Host).is_some_and(is_answering)
     }
 
     fn handle_peers(&mut self, result: Result<Peers, BlobError>) {
@@ -439,12 +452,7 @@ impl<'a> Download<'a> {
         if let Some(cause) = self.find_break(SourceKey::Host) {
             return Err(cause.into());
         }
-        match &error {
-            BlobError::Stream(cause) if let Some(message) = find_abort_message(cause) => {
-                Err(BlobError::Refused(message.clone()))
-            }
-            _ => Err(error),
-        }
+        Err(error.expose_host_error())
     }
 
     fn find_break(&self, key: SourceKey) -> Option<ReferenceError> {

@@ -67,6 +67,11 @@ impl Backoff {
 }
 
 impl Source {
+    /// Whether a call has failed since its latest delivery.
+    pub fn has_failed(&self) -> bool {
+        self.backoff.is_some()
+    }
+
     pub fn is_usable(&self, now: Instant) -> bool {
         self.backoff.is_none_or(|backoff| now >= backoff.retry_at)
     }

@@ -134,10 +134,12 @@ impl Uploader {
 
     /// Applies `change`, and makes the offers that are then possible.
     fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut State, Instant) -> T) -> T {
+        // It is dropped after the guard, since it can be the last owner of the application's `Storage`.
+        let content = self.sender.content();
         let mut state = self.state.lock();
         let now = Instant::now();
         let output = change(&mut state, now);
-        let Ok(content) = self.sender.content() else { return output };
+        let Ok(content) = &content else { return output };
         state.queue.make_offers(now, &content.list_served_pieces());
         if !state.is_timer_running && (state.queue.awaits_offers() || self.admission.available_permits() == 0) {
             state.is_timer_running = true;

@@ -148,7 +148,7 @@ impl Source for SilentSource {
 }
 
 impl Blob for HashOnlyBlob {
-    async fn get_description(&self) -> Description {
+    async fn get_description(&self, _: tercet::Context) -> Description {
         self.description
     }
 

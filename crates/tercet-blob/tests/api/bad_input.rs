@@ -22,14 +22,14 @@ struct FalseLength {
 }
 
 impl Blob for FalseLength {
-    async fn get_description(&self) -> Description {
+    async fn get_description(&self, _: Context) -> Description {
         Description { length: self.length, ..self.blob.get_description().await.unwrap() }
     }
 
-    async fn open_blob(&self, _: Context) -> OpenedBlob {
+    async fn open_blob(&self, context: Context) -> OpenedBlob {
         let OpenedBlob { content, source, .. } = self.blob.open_blob().await.unwrap();
         let content = content.map(tercet::ByteStream::from_stream);
-        OpenedBlob { description: self.get_description().await, content, source }
+        OpenedBlob { description: self.get_description(context).await, content, source }
     }
 
     async fn join(&self, _: Context, _: Location, _: Option<SourceRef>) -> Result<Joined, String> {
@@ -89,6 +89,7 @@ async fn hosted_file_may_be_replaced_but_not_modified() -> Result<()> {
         overwrite_start(&moved_path)?;
         let error = fetch_gift(&blob, &recipient).await.err().context("the fetch succeeded")?;
         assert!(error.to_string().contains("changed since it was hashed"), "{error}");
+        assert!(matches!(error.downcast_ref(), Some(BlobError::Refused(_))), "{error}");
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ mod address;
 mod authority;
 mod bad_input;
 mod mesh;
+mod partial_files;
 mod persistence;
 mod resumption;
 mod single_recipient;

@@ -128,6 +128,43 @@ async fn tree_file_is_reused_unless_it_is_damaged_or_outdated() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn overwrite_that_restores_the_modification_time_gets_its_own_hash() -> Result<()> {
+    let (node, directory, content) = (start_node().await?, tempfile::tempdir()?, create_content(1, MIB));
+    let (path, tree_path) = (directory.path().join("content"), directory.path().join("tree"));
+    std::fs::write(&path, create_content(0, MIB))?;
+    node.host_file_with_tree(&path, &tree_path).await?;
+    let (file, modified_at) = (std::fs::File::options().write(true).open(&path)?, path.metadata()?.modified()?);
+    file.write_all_at(&content, 0)?;
+    file.set_modified(modified_at)?;
+    advance_change_time(&path).await?;
+    let blob = node.host_file_with_tree(&path, &tree_path).await?;
+    assert_eq!(blob.get_description().await?.hash, BlobHash::compute(&content));
+    Ok(())
+}
+
+/// Writes the tree file of release 0.4.0 for the file at `path`, as if that had `content`, which has one block.
+fn write_earlier_tree(path: &Path, tree_path: &Path, content: &[u8]) -> Result<()> {
+    let (file, hash) = (path.metadata()?, blake3::hash(content));
+    let version =
+        [file.ino() as i64, file.len() as i64, file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()];
+    let checksum = blake3::hash(&[version.map(i64::to_le_bytes).as_flattened(), hash.as_bytes()].concat());
+    Ok(std::fs::write(tree_path, [*b"tercet blob hash tree, format 1\n", hash.into(), checksum.into()].concat())?)
+}
+
+#[tokio::test]
+async fn tree_of_the_earlier_release_is_used_until_it_contradicts_its_file() -> Result<()> {
+    let (node, directory) = (start_node().await?, tempfile::tempdir()?);
+    let (path, tree_path) = (directory.path().join("content"), directory.path().join("tree"));
+    std::fs::write(&path, "new")?;
+    write_earlier_tree(&path, &tree_path, b"old")?;
+    let blob = node.host_file_with_tree(&path, &tree_path).await?;
+    assert_eq!(blob.get_description().await?.hash, BlobHash::compute(b"old"));
+    assert!(node.fetch(&blob).to_bytes().await.is_err());
+    assert_eq!(node.fetch(&node.host_file_with_tree(&path, &tree_path).await?).to_bytes().await?, "new");
+    Ok(())
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn file_with_more_than_its_reported_length_is_refused() -> Result<()> {

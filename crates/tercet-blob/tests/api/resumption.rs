@@ -13,10 +13,10 @@ use tercet_blob::{BlobConfig, BlobError, BlobHash, Blobs, remove_expired_partial
 use crate::address::allocate_address;
 use crate::support::*;
 
-const LENGTH: usize = 8 * MIB;
+pub const LENGTH: usize = 8 * MIB;
 
 /// Cancels a fetch to `path` after at least a quarter of `content`, and returns its verified bytes.
-async fn interrupt_fetch(recipient: &Blobs, content: &Bytes, path: &Path) -> Result<u64> {
+pub async fn interrupt_fetch(recipient: &Blobs, content: &Bytes, path: &Path) -> Result<u64> {
     let (blob, _gate) = GatedStorage::host(&start_node().await?, content, LENGTH * 3 / 4).await?;
     let save = RunningSave::start(recipient.fetch(&give_blob(&blob, recipient).await?), path);
     save.wait_for_bytes(LENGTH / 4).await?;
@@ -24,7 +24,7 @@ async fn interrupt_fetch(recipient: &Blobs, content: &Bytes, path: &Path) -> Res
 }
 
 /// Fetches `content` to `path` between two new nodes, and returns the bytes that were transferred.
-async fn complete_fetch(content: &Bytes, path: &Path) -> Result<u64> {
+pub async fn complete_fetch(content: &Bytes, path: &Path) -> Result<u64> {
     let (host, recipient) = (start_node().await?, start_node().await?);
     let blob = give_blob(&host.host_bytes(content.clone()).await?, &recipient).await?;
     RunningSave::start(recipient.fetch(&blob), path).join().await??;
@@ -132,6 +132,39 @@ async fn fetch_from_a_uri_survives_a_restart_of_the_host() -> Result<()> {
     assert!(fs::read(&path)? == content);
     assert!(host.statistics().sent_bytes <= LENGTH as u64 * 3 / 4);
     Ok(())
+}
+
+#[tokio::test]
+async fn small_blob_survives_a_restart_of_its_host_after_a_wait_beyond_the_reconnect_timeout() -> Result<()> {
+    const RECONNECT_TIMEOUT: Duration = Duration::from_secs(8);
+    let (recipient, key, content) = (start_node().await?, NodeKey::generate(), create_content(0, 1000));
+    let node = Node::builder().key(key.clone()).listen(allocate_address()).start().await?;
+    let (blob, _gate) = GatedStorage::host(&Blobs::new(&node, BlobConfig::default()), &content, 0).await?;
+    let fetch = recipient.fetch_uri(&node.publish("blob", &blob)?).reconnect_timeout(RECONNECT_TIMEOUT);
+    let fetch = tokio::spawn(fetch.to_bytes());
+    tokio::time::sleep(RECONNECT_TIMEOUT).await;
+    node.shutdown_within(Duration::ZERO).await;
+
+    let node = Node::builder().key(key).listen(node.local_address().context("no address")?).start().await?;
+    node.publish("blob", &Blobs::new(&node, BlobConfig::default()).host_bytes(content.clone()).await?)?;
+    assert!(fetch.await?? == content);
+    Ok(())
+}
+
+#[tokio::test]
+async fn stalled_save_of_any_size_does_not_overwrite_a_later_one_of_any_size() -> Result<()> {
+    let run_saves = async |(earlier_length, later_length): (usize, usize)| {
+        let (store, directory) = (start_node().await?, tempfile::tempdir()?);
+        let (path, content) = (directory.path().join("blob"), create_content(1, later_length));
+        let (blob, gate) = GatedStorage::host(&start_node().await?, &create_content(0, earlier_length), 0).await?;
+        let earlier_save = RunningSave::start(store.fetch(&give_blob(&blob, &store).await?), &path);
+        wait_until(|| find_partial_file(directory.path(), "data").is_some()).await?;
+        store.fetch(&store.host_bytes(content.clone()).await?).save(&path).await?;
+        drop(gate);
+        assert!(matches!(earlier_save.join().await?, Err(BlobError::Superseded)) && fs::read(path)? == content);
+        anyhow::Ok(())
+    };
+    futures_util::future::try_join_all([(MIB, 1000), (1000, MIB), (1000, 1000)].map(run_saves)).await.map(drop)
 }
 
 #[tokio::test]

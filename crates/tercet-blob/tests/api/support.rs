@@ -1,6 +1,7 @@
 //! Nodes and content for the tests.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -50,6 +51,13 @@ pub async fn wait_until(mut condition: impl FnMut() -> bool) -> Result<()> {
         }
     };
     Ok(tokio::time::timeout(TEST_TIMEOUT, wait).await?)
+}
+
+/// Changes nothing else of the file at `path`. The clock of a file's times can be coarse.
+pub async fn advance_change_time(path: &Path) -> Result<()> {
+    let read_time = || path.metadata().map(|metadata| (metadata.ctime(), metadata.ctime_nsec())).ok();
+    let (earlier_time, permissions) = (read_time(), path.metadata()?.permissions());
+    wait_until(|| std::fs::set_permissions(path, permissions.clone()).is_ok() && read_time() != earlier_time).await
 }
 
 /// Content whose reads and writes wait once its allowance of bytes is used up.
@@ -124,7 +132,11 @@ impl RunningSave {
     }
 
     pub async fn wait_for_bytes(&self, byte_count: usize) -> Result<()> {
-        wait_until(|| self.verified_bytes.load(Relaxed) >= byte_count as u64).await
+        wait_until(|| self.count_verified_bytes() >= byte_count as u64).await
+    }
+
+    pub fn count_verified_bytes(&self) -> u64 {
+        self.verified_bytes.load(Relaxed)
     }
 
     /// Returns the bytes that it had verified.

@@ -72,6 +72,18 @@ async fn progress_of_a_fetch_from_a_third_node_restarts_the_timeout_too() -> Res
     Ok(())
 }
 
+/// The stream has the store's longer timeout, as it has a longer one in a queue.
+#[tokio::test]
+async fn wait_for_the_stream_of_a_small_upload_restarts_the_timeout_of_its_call() -> Result<()> {
+    let (client, store) = connect_to_store(Config::default()).await?;
+    let (blob, gate) = GatedStorage::host(&client, &create_content(0, 1000), 0).await?;
+    let call = store.put(blob);
+    tokio::time::sleep(CALL_TIMEOUT * 3 / 2).await;
+    drop(gate);
+    assert!(call.await?);
+    Ok(())
+}
+
 #[tokio::test]
 async fn fixed_deadline_and_stalled_upload_still_time_out() -> Result<()> {
     let (client, store) = connect_to_store(Config::default()).await?;

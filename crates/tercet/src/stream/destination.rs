@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use super::blocking::Cancellation;
 use super::descriptor::OpenFile;
-use crate::disk::{Directory, StagedFile};
+use crate::disk::{Directory, DurableFile, StagedFile};
 
 const TEMPORARY_PREFIX: &str = ".tmp";
 
@@ -33,9 +33,21 @@ impl Destination {
         Ok(Self { directory: Directory::open(get_directory(&path))?.into(), name: name.into(), is_existing })
     }
 
+    /// Creates a file for [`commit_file`](Self::commit_file) that only its owner can read, unless it replaces another.
+    pub fn create_private_file(&self) -> io::Result<StagedFile> {
+        let (file, name) = self.create_file(0o600)?;
+        Ok(StagedFile::new(DurableFile::new(file).into(), self.directory.clone(), name))
+    }
+
+    /// Durably replaces this file with `staged`.
+    pub fn commit_file(&self, staged: &StagedFile) -> io::Result<()> {
+        self.prepare_file(staged, &Cancellation::default())?;
+        staged.commit(&self.directory, &self.name)
+    }
+
     /// Creates a file beside this one. Where possible it has no name, so the kernel removes it even if the process is killed.
-    pub(super) fn create_file(&self) -> io::Result<(File, Option<OsString>)> {
-        let mode = if self.is_existing { 0o600 } else { 0o666 };
+    pub(super) fn create_file(&self, mode: u32) -> io::Result<(File, Option<OsString>)> {
+        let mode = if self.is_existing { 0o600 } else { mode };
         #[cfg(target_os = "linux")]
         if let Some(file) = linux::create_unnamed_file(&self.directory, mode) {
             return Ok((file, None));
@@ -134,7 +146,7 @@ mod linux {
 
     /// Returns `None` if the file system does not support that, or `/proc` is not mounted.
     pub fn create_unnamed_file(directory: &Directory, mode: u32) -> Option<File> {
-        let file = directory.open_file(".", OFlags::TMPFILE | OFlags::WRONLY, mode);
+        let file = directory.open_file(".", OFlags::TMPFILE | OFlags::RDWR, mode);
         file.ok().filter(|file| format_descriptor_path(file).exists())
     }
 

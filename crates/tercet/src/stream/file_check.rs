@@ -32,7 +32,6 @@ pub(super) struct FileCheck {
     /// The sum of the hashes of the complete steps. Each has its offset as its seed, so they can be computed in any order.
     hash_sum: u64,
     step_hasher: XxHash3_64,
-    chunk_count: u64,
 }
 
 /// Times are in seconds and nanoseconds.
@@ -48,11 +47,10 @@ impl FileCheck {
     /// `start` is the offset of the first read.
     pub(super) fn new(metadata: &Metadata, start: u64, end: Option<u64>) -> Self {
         let (initial_version, step_hasher) = (get_version(metadata), XxHash3_64::with_seed(0));
-        Self { initial_version, end, range: start..start, hash_sum: 0, step_hasher, chunk_count: 0 }
+        Self { initial_version, end, range: start..start, hash_sum: 0, step_hasher }
     }
 
     pub(super) fn record_chunk(&mut self, mut chunk: &[u8]) {
-        self.chunk_count += 1;
         while !chunk.is_empty() {
             let length = self.range.end - self.range.start;
             if length > 0 && length.is_multiple_of(STEP_BYTES) {
@@ -65,11 +63,11 @@ impl FileCheck {
         }
     }
 
-    /// Whether the file can have changed between two reads. Its times do not show a write through `mmap`.
+    /// Whether the file can have changed while it was read. A write through `mmap` leaves its times, and tears a single read.
     pub(super) fn is_required(&self, metadata: &Metadata) -> bool {
         // A file under /proc or /sys has a false length, and other content at each read.
         let has_true_length = self.range.end == self.end.unwrap_or(self.initial_version.length);
-        get_version(metadata) != self.initial_version || (has_true_length && self.chunk_count > 1)
+        get_version(metadata) != self.initial_version || (has_true_length && !self.range.is_empty())
     }
 
     /// Checks a short, unmodified file in the page cache, which takes less time than two jobs. False proves nothing.
@@ -158,8 +156,9 @@ fn hash_step(
     read_exactly: impl Fn(&mut [u8], u64) -> io::Result<()>,
 ) -> io::Result<u64> {
     let start = range.start + step_start;
-    let (end, mut hasher, mut buffer) =
-        (range.end.min(start + STEP_BYTES), XxHash3_64::with_seed(step_start), vec![0; BUFFER_BYTES]);
+    let end = range.end.min(start + STEP_BYTES);
+    let (mut hasher, mut buffer) =
+        (XxHash3_64::with_seed(step_start), vec![0; BUFFER_BYTES.min((end - start) as usize)]);
     for offset in (start..end).step_by(BUFFER_BYTES) {
         let bytes = &mut buffer[..BUFFER_BYTES.min((end - offset) as usize)];
         read_exactly(bytes, offset)?;
@@ -184,7 +183,7 @@ mod tests {
     fn old_file_with_unchanged_times_is_read_again() -> io::Result<()> {
         let metadata = std::fs::metadata("/bin/sh")?;
         let mut check = FileCheck::new(&metadata, metadata.len() - 2, None);
-        (0..2).for_each(|_| check.record_chunk(&[0]));
+        check.record_chunk(&[0; 2]);
         assert!(check.is_required(&metadata));
         Ok(())
     }

@@ -48,7 +48,7 @@ pub(super) async fn prepare_stream(stream: ByteStream, path: &Path, is_durable: 
         let target = target.clone();
         run_disk_job(peer, move |_| {
             let destination = Arc::new(Destination::open(&target)?);
-            let (file, name) = destination.create_file()?;
+            let (file, name) = destination.create_file(0o666)?;
             // The future can be dropped before it receives the name.
             let directory = destination.directory.clone();
             let name = scopeguard::guard(name, move |name| _ = name.map(|name| directory.remove_file(name)));
