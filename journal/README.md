@@ -26,6 +26,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [payload-encoding](decisions/applications/payload-encoding.md) | References and streams are indexes into tables beside the payload. |
 | [python-bindings](decisions/applications/python-bindings.md) | A call takes its position when it is made, so it is no coroutine. |
 | [python-start-check](decisions/applications/python-start-check.md) | A Python call is checked when it gets its thread or event loop, and holds its queue until then. blocked event loop it started late, and a later `def` method could overtake it (`[3, 5, 4]` in the test). It now holds the queue until its check, as a Rust handler does until its first poll (`DynamicObject::DEFERS_START`). That at first cost a round trip between threads and an iteration of the event loop for each call. Refusing without holding the queue was rejected: later calls would already have started behind one whose caller may have detached it. |
+| [python-thread-shares](decisions/applications/python-thread-shares.md) | Each active traffic class has a share of the threads, by weight and rounded up, and exceeds it only while no other class waits below its own. Virtual time only orders the classes that are below their shares, which divides a pool of a few threads. Each class has its own queue of callers, so an admission skips only callers that have a thread. |
 | [python-threads](decisions/applications/python-threads.md) | The package's runtime has one thread. |
 | [real-build](decisions/applications/real-build.md) | Bazel drives the main job, as a check on generated load. |
 | [shard-connections](decisions/applications/shard-connections.md) | Closing a shard's unused connections cuts the CPU time of 400 idle shards from 5.3 to 1.5 cores. A write between two shards without a session then pays for a handshake. A slow run of uploads did not recur. |
@@ -325,6 +326,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [health-closed-pipe](bugs/cli/health-closed-pipe.md) | `tercet health` passed an unavailable node if its output was closed |
 | [json-usage-error](bugs/cli/json-usage-error.md) | A usage error was not JSON with `--json` |
 | [json-wide-integer](bugs/cli/json-wide-integer.md) | `tercet call` changed an integer above 2^64 |
+| [large-message-beside-blob](bugs/cli/large-message-beside-blob.md) | `tercet call` with a `$blob` timed out during a large result |
 | [output-dev-stdout](bugs/cli/output-dev-stdout.md) | `--output` destroyed files |
 | [output-final-error](bugs/cli/output-final-error.md) | A failed message stream replaced its `--output` file |
 | [secret-in-config-error](bugs/cli/secret-in-config-error.md) | The command printed a misplaced key or URI |
@@ -500,8 +502,10 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Symptom |
 |---|---|
+| [cancelled-method-overlap](bugs/python-lifecycle/cancelled-method-overlap.md) | The thread of a cancelled Python method overwrote its successor's confirmed write |
 | [closed-loop](bugs/python-lifecycle/closed-loop.md) | A call on a closed event loop was never refused |
 | [exit-abort](bugs/python-lifecycle/exit-abort.md) | A Python process aborted at exit while it sent dataclass instances |
+| [exit-in-async-loader](bugs/python-lifecycle/exit-in-async-loader.md) | `sys.exit` in an `async def` loader ended the host's event loop |
 | [exit-in-async-method](bugs/python-lifecycle/exit-in-async-method.md) | `SystemExit` in an `async def` method ended the host |
 | [finalizer-of-closed-loop](bugs/python-lifecycle/finalizer-of-closed-loop.md) | Python drops the objects of a closed event loop in another thread |
 | [finalizers-on-other-loop](bugs/python-lifecycle/finalizers-on-other-loop.md) | Python's `shutdown` did not wait for the objects of an event loop in another thread |
@@ -513,8 +517,10 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [interrupted-finalizers](bugs/python-lifecycle/interrupted-finalizers.md) | Ctrl-C or SIGTERM ended a Python host without dropping its objects |
 | [interrupted-shutdown](bugs/python-lifecycle/interrupted-shutdown.md) | Ctrl-C during `shutdown` waited for the whole timeout |
 | [object-ends-with-loop](bugs/python-lifecycle/object-ends-with-loop.md) | A Python object ended with the event loop that hosted it |
+| [object-in-use-at-shutdown](bugs/python-lifecycle/object-in-use-at-shutdown.md) | Ctrl-C during one long `def` method lost all buffered writes of its object |
 | [objects-at-exit](bugs/python-lifecycle/objects-at-exit.md) | A threaded Python host exited without dropping its objects |
 | [python-log-filter](bugs/python-lifecycle/python-log-filter.md) | An exception in a log filter ended Python's log thread |
+| [shutdown-in-another-thread](bugs/python-lifecycle/shutdown-in-another-thread.md) | A shutdown in another thread finalized a closed loop's objects there (K196) |
 
 ### python-streams
 
@@ -528,15 +534,19 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [close-hangs-reader](bugs/python-streams/close-hangs-reader.md) | `ByteStream.close()` left a waiting reader suspended |
 | [closed-generator-ends-cleanly](bugs/python-streams/closed-generator-ends-cleanly.md) | `shutdown_asyncgens` truncated a `MessageStream` without an error |
 | [closed-source](bugs/python-streams/closed-source.md) | A Python `MessageStream` of a closed source ended normally |
+| [concurrent-reads](bugs/python-streams/concurrent-reads.md) | Concurrent reads of a Python stream got its items in any order |
 | [gathered-reads](bugs/python-streams/gathered-reads.md) | Gathered reads of a Python stream returned its messages out of order |
+| [handler-installed-during-upload](bugs/python-streams/handler-installed-during-upload.md) | A signal handler that was installed during an upload let Ctrl-C store it truncated |
+| [incomplete-stream-ends-cleanly](bugs/python-streams/incomplete-stream-ends-cleanly.md) | An incomplete Python `MessageStream` ended cleanly |
 | [interrupted-read](bugs/python-streams/interrupted-read.md) | A Python reader lost messages from its buffer |
 | [python-interrupted-upload](bugs/python-streams/python-interrupted-upload.md) | Ctrl-C made a host store a Python program's truncated upload as complete |
 | [python-save](bugs/python-streams/python-save.md) | Python's `save` kept a set-user-ID bit, and resolved its path late |
 | [python-terminated-upload](bugs/python-streams/python-terminated-upload.md) | SIGTERM made a host store a Python program's truncated upload as complete |
-| [quiet-pipe-source](bugs/python-streams/quiet-pipe-source.md) | A Python `MessageStream` cannot close the buffered file of a quiet pipe (open) |
+| [quiet-pipe-source](bugs/python-streams/quiet-pipe-source.md) | A Python `MessageStream` could not close the buffered file of a quiet pipe (K41) |
 | [quiet-source-leak](bugs/python-streams/quiet-source-leak.md) | A quiet blocking source of a `MessageStream` was never closed |
 | [save-absorbs-cancellation](bugs/python-streams/save-absorbs-cancellation.md) | A task that awaited the task of a Python `save` could lose its cancellation |
 | [save-in-wait-for](bugs/python-streams/save-in-wait-for.md) | On Python 3.11, a cancelled `wait_for` reported a timeout for a `save` that had replaced its file |
+| [save-with-two-cancellations](bugs/python-streams/save-with-two-cancellations.md) | A task lost a cancellation around `wait_for(save)` (K42), or the result of its save's task (K33) |
 | [source-context](bugs/python-streams/source-context.md) | The sources of Python message streams ran with the wrong context variables |
 | [wrapped-pipe](bugs/python-streams/wrapped-pipe.md) | After Ctrl-C, the truncated stream of a wrapped pipe was complete |
 
@@ -545,6 +555,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | Entry | Symptom |
 |---|---|
 | [blocking-finalizer](bugs/python-threads/blocking-finalizer.md) | A blocking `__del__` stopped the `def` methods of every caller |
+| [class-shares](bugs/python-threads/class-shares.md) | Python's handler threads ignored the weights of traffic classes and a caller's limit |
 | [dispatcher-stops](bugs/python-threads/dispatcher-stops.md) | An attribute that hid a method stopped every Python object of the node |
 | [gift-behind-threads](bugs/python-threads/gift-behind-threads.md) | A gift waited for its giver's share of the Python handler threads |
 | [givers-fill-threads](bugs/python-threads/givers-fill-threads.md) | The long `def` methods of two givers hold every Python handler thread (open) |
@@ -568,6 +579,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [changed-values](bugs/python-values/changed-values.md) | Python values arrived different without an error |
 | [colliding-keys](bugs/python-values/colliding-keys.md) | Dictionary keys with one hash stopped a Python host |
 | [colliding-probes](bugs/python-values/colliding-probes.md) | Dictionary keys with one probe sequence stopped a Python host |
+| [fetch-metadata-replaced](bugs/python-values/fetch-metadata-replaced.md) | An interceptor's default replaced the metadata of a blob's reference |
 | [forward-annotation](bugs/python-values/forward-annotation.md) | On Python 3.14, `@tercet.method` raised `NameError` for an unquoted forward reference |
 | [interceptor-bypass](bugs/python-values/interceptor-bypass.md) | Python's interceptors did not see `$describe` or the administration |
 | [interceptor-keeps-arguments](bugs/python-values/interceptor-keeps-arguments.md) | A Python interceptor that converted an exception kept the call's gifts |

@@ -170,7 +170,6 @@ impl Transfers {
         let (length, file_length) =
             (bytes.length(), metadata.is_file().then(|| metadata.len().saturating_sub(upload.offset)));
         let progress_bar = add_progress_bar(&self.progress_bars, path, length.or(file_length));
-        self.blob_uploads.stream_bars.push(progress_bar.clone());
         let bytes = show_progress(bytes, progress_bar);
         Ok(declare_length(if metadata.is_file() { bytes } else { self.pipe_guard.guard_end(bytes) }, length))
     }

@@ -113,19 +113,23 @@ impl BlobFetch {
         reconnect_timeout: Option<f64>,
         context: Option<&Context>,
     ) -> PyResult<Self> {
-        let mut fetch = if let Ok(reference) = source.cast::<Reference>() {
-            let blob = BlobRef::from_reference(reference.get().clone_inner()?);
-            blobs
-                .fetch(&reference.get().metadata.iter().fold(blob, |blob, (key, value)| blob.with_metadata(key, value)))
+        let reference = source.cast::<Reference>().ok().map(Bound::get);
+        let own_metadata = reference.map(|reference| reference.metadata.clone()).unwrap_or_default();
+        // What the interceptors leave of the reference's metadata goes only to the host.
+        let (host_metadata, added_metadata): (Metadata, Metadata) =
+            intercept_call(source.py(), "open_blob", own_metadata.clone())?
+                .into_iter()
+                .partition(|(key, value)| own_metadata.get(key) == Some(value));
+        let fetch = if let Some(reference) = reference {
+            let blob = BlobRef::from_reference(reference.clone_inner()?);
+            blobs.fetch(&host_metadata.into_iter().fold(blob, |blob, (key, value)| blob.with_metadata(key, value)))
         } else if let Ok(uri) = source.cast::<PyString>() {
             blobs.fetch_uri(&uri.to_str()?.parse::<Uri>().map_err(to_value_error)?)
         } else {
             let type_name = source.get_type().name()?;
             return Err(PyTypeError::new_err(format!("blob must be a Reference or a URI, got {type_name}")));
         };
-        for (key, value) in intercept_call(source.py(), "open_blob", Metadata::new())? {
-            fetch = fetch.metadata(key, value);
-        }
+        let mut fetch = added_metadata.into_iter().fold(fetch, |fetch, (key, value)| fetch.metadata(key, value));
         if let Some(context) = context {
             fetch = fetch.report_to(context.0.get()?.progress_reporter());
         }

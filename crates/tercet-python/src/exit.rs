@@ -10,9 +10,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
-use pyo3::ffi::PyObject;
+use pyo3::call::PyCallArgs;
 use pyo3::prelude::*;
-use pyo3::types::{PyList, PyTuple};
+use pyo3::types::PyList;
 
 use crate::fork::LazyImport;
 
@@ -43,6 +43,8 @@ pub fn run_python_code<T>(py: Python<'_>, function: impl FnOnce() -> T) -> T {
         TOTAL_DEPTH.fetch_sub(DEPTH.get(), Relaxed);
         py.detach(park_forever);
     }
+    #[cfg(target_env = "gnu")]
+    crate::exit_handler::register_exit_handler();
     DEPTH.set(DEPTH.get() + 1);
     TOTAL_DEPTH.fetch_add(1, Relaxed);
     let _guard = DepthGuard;
@@ -54,33 +56,15 @@ pub fn is_exiting() -> bool {
     EXITING_THREAD.get().is_some()
 }
 
-fn park_forever() {
+pub fn park_forever() {
     loop {
         thread::park();
     }
 }
 
-/// Calls `function`, which may block beyond `EXIT_TIMEOUT`. If the interpreter ends the thread in it, the unwinding
-/// parks the thread in this frame. PyO3 does the same when it takes the GIL, but declares that calls do not unwind.
-#[expect(unsafe_code, reason = "the process aborts otherwise; see journal/bugs/python-lifecycle/exit-abort.md")]
-pub fn call_python<'py>(
-    function: &Bound<'py, PyAny>,
-    arguments: impl IntoPyObject<'py, Output = Bound<'py, PyTuple>, Error: Into<PyErr>>,
-) -> PyResult<Bound<'py, PyAny>> {
-    unsafe extern "C-unwind" {
-        fn PyObject_CallObject(function: *mut PyObject, arguments: *mut PyObject) -> *mut PyObject;
-    }
-
-    let py = function.py();
-    run_python_code(py, || {
-        let arguments = arguments.into_pyobject(py).map_err(Into::into)?;
-        let guard = scopeguard::guard((), |()| park_forever());
-        // SAFETY: The thread has the GIL, both objects are alive, and `arguments` is a tuple.
-        let result = unsafe { PyObject_CallObject(function.as_ptr(), arguments.as_ptr()) };
-        scopeguard::ScopeGuard::into_inner(guard);
-        // SAFETY: `result` is a new reference, or null after an exception.
-        unsafe { Bound::from_owned_ptr_or_err(py, result) }
-    })
+/// Calls `function` within [`run_python_code`].
+pub fn call_python<'py>(function: &Bound<'py, PyAny>, arguments: impl PyCallArgs<'py>) -> PyResult<Bound<'py, PyAny>> {
+    run_python_code(function.py(), || function.call1(arguments))
 }
 
 /// Returns the elements of an iterable that may be written in Python.

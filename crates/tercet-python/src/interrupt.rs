@@ -2,7 +2,7 @@
 //! the node would send the pipe's end as that of the data before Python has run its handler.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::{io, mem, ptr};
 
 use futures_util::{StreamExt, stream};
@@ -10,6 +10,9 @@ use libc::{SA_SIGINFO, SIG_DFL, SIG_IGN, c_int, sighandler_t};
 use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use nix::sys::socket::{AddressFamily, SockaddrLike, SockaddrStorage, getsockname};
 use pyo3::prelude::*;
+use pyo3::types::PyCFunction;
+
+use crate::exit::call_python;
 
 const SIGNALS: [Signal; 2] = [Signal::SIGINT, Signal::SIGTERM];
 const MESSAGE: &str = "the pipe ended after SIGINT or SIGTERM, which may have stopped its producer";
@@ -23,12 +26,31 @@ extern "C" fn count_interrupt(signal: c_int) {
     PYTHON_HANDLER.get().inspect(|handler| handler(signal));
 }
 
+/// Keeps `count_interrupt` installed from now on. Python has no hook for a change of handlers, but `signal.signal`, and so
+/// asyncio, looks up the function that makes it at each call.
+fn start_counting(py: Python<'_>) -> PyResult<()> {
+    static IS_WRAPPED: AtomicBool = AtomicBool::new(false);
+    if !IS_WRAPPED.load(SeqCst) {
+        let module = py.import("_signal")?;
+        let set_handler = module.getattr("signal")?.unbind();
+        let wrapper = PyCFunction::new_closure(py, Some(c"signal"), None, move |arguments, _| {
+            let result = call_python(set_handler.bind(arguments.py()), arguments.clone());
+            install_handler(arguments.py());
+            result.map(Bound::unbind)
+        });
+        module.setattr("signal", wrapper?)?;
+        IS_WRAPPED.store(true, SeqCst);
+    }
+    install_handler(py);
+    Ok(())
+}
+
 /// Puts `count_interrupt` in front of Python's handlers, until the next `signal.signal`. The GIL excludes that call.
 #[expect(
     unsafe_code,
     reason = "no library can count a signal beside Python; see journal/bugs/python-streams/python-interrupted-upload.md"
 )]
-pub fn install_handler(_py: Python<'_>) {
+fn install_handler(_py: Python<'_>) {
     for signal in SIGNALS {
         // SAFETY: Zeros are a valid `sigaction`. Without `SA_SIGINFO`, a handler other than the two constants is a function
         // of this type. `count_interrupt` only uses atomics and calls that function, so it is async-signal-safe.
@@ -61,9 +83,9 @@ pub struct InterruptWatch(usize);
 #[pymethods]
 impl InterruptWatch {
     #[new]
-    pub fn new(py: Python<'_>) -> Self {
-        install_handler(py);
-        Self(INTERRUPT_COUNT.load(SeqCst))
+    pub fn new(py: Python<'_>) -> PyResult<Self> {
+        start_counting(py)?;
+        Ok(Self(INTERRUPT_COUNT.load(SeqCst)))
     }
 
     /// Returns the message of the error that must replace a pipe's end.

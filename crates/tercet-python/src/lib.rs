@@ -6,8 +6,11 @@
 mod blob;
 mod call;
 mod dictionary_probes;
+mod directory_hold;
 mod error;
 mod exit;
+#[cfg(target_env = "gnu")]
+mod exit_handler;
 mod fork;
 mod hosting;
 mod interrupt;
@@ -21,6 +24,7 @@ mod operation;
 mod peer_filter;
 mod pending_result;
 mod poll_slot;
+mod read_queue;
 mod received_value;
 mod reconnecting;
 mod reference;

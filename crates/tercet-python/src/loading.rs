@@ -6,6 +6,7 @@ use pyo3::prelude::*;
 use tercet::ObjectKey;
 use tokio::sync::{SetOnce, mpsc, oneshot};
 
+use crate::directory_hold::DirectoryHold;
 use crate::error::{Error, to_value_error};
 use crate::fork::Slot;
 use crate::hosting::Event;
@@ -18,11 +19,13 @@ type LoadResult = Result<Option<tercet::Reference>, String>;
 pub struct LoadQueue(pub Arc<SetOnce<mpsc::UnboundedSender<Event>>>);
 
 impl LoadQueue {
-    pub async fn load_object(self, key: ObjectKey) -> LoadResult {
+    pub async fn load_object(self, node: tercet::Node, key: ObjectKey) -> LoadResult {
         let key = String::from_utf8(key.as_bytes().into()).map_err(|_| "the object's key is not UTF-8")?;
         let (sender, receiver) = oneshot::channel();
+        let request = LoadRequest { key, directory_hold: DirectoryHold::new(&node), reply: Slot::new(sender) };
+        drop(node);
         // If the queue is closed, this drops the request.
-        _ = self.0.wait().await.send(Event::Load(LoadRequest { key, reply: Slot::new(sender) }));
+        _ = self.0.wait().await.send(Event::Load(request));
         receiver.await.map_err(|_| "the object loader's event loop or node has stopped")?
     }
 }
@@ -32,6 +35,7 @@ impl LoadQueue {
 pub struct LoadRequest {
     #[pyo3(get)]
     key: String,
+    directory_hold: DirectoryHold,
     reply: Slot<oneshot::Sender<LoadResult>>,
 }
 
@@ -41,15 +45,20 @@ impl LoadRequest {
         self.send_result(Ok(reference.map(Reference::clone_inner).transpose()?))
     }
 
+    /// Records that the task was cancelled, which does not end a thread that it has awaited. Call it before the reply.
+    fn record_interruption(&self) {
+        self.directory_hold.keep_until_exit();
+    }
+
     fn send_failure(&self, message: String) -> Result<(), Error> {
         self.send_result(Err(message))
     }
 }
 
 impl LoadRequest {
-    /// The receiver is gone if the load has timed out, or the node has stopped.
     fn send_result(&self, result: LoadResult) -> Result<(), Error> {
         let sender = self.reply.lock()?.take();
+        self.directory_hold.release();
         _ = sender.map(|sender| sender.send(result));
         Ok(())
     }

@@ -16,6 +16,7 @@ use crate::error::{Error, allocate_instance, create_application_error};
 use crate::fork::{LazyImport, ProcessLocal, Slot};
 use crate::operation::{NONE, Operation};
 use crate::poll_slot::PollSlot;
+use crate::read_queue::ReadQueue;
 use crate::received_value::ReceivedValue;
 use crate::stream::{ByteStream, CONSUMED};
 use crate::time_slice::yield_if_due;
@@ -25,6 +26,7 @@ use crate::value::to_value;
 
 /// The key under which a value holds the byte stream of a message stream.
 pub const MESSAGES_KEY: &str = "$messages";
+const AFTER_FINAL_ERROR: &str = "the stream has ended with an ApplicationError, which an earlier read has raised";
 /// How far a source runs ahead of its stream.
 const MAX_QUEUED_MESSAGES: usize = 32;
 
@@ -89,6 +91,11 @@ impl MessageWriter {
         self.send_last(Some(Err(io::Error::other(message).into())))
     }
 
+    #[getter]
+    fn is_closed(&self) -> Result<bool, Error> {
+        Ok(self.sender.get()?.is_closed())
+    }
+
     /// Waits until the stream has ended, failed or was dropped.
     fn closed(&self) -> PyResult<Operation> {
         let sender = self.sender.get()?.clone();
@@ -105,8 +112,9 @@ impl MessageWriter {
 /// signal handler loses one.
 #[pyclass(module = "tercet._native", frozen, subclass)]
 pub struct MessageReader {
-    /// `None` after an error or `close`.
+    /// `None` after `close`.
     source: PollSlot<Source>,
+    reads: ReadQueue,
     /// Set in a received stream.
     upstream: OnceLock<Option<Upstream>>,
 }
@@ -117,6 +125,8 @@ enum Source {
     Messages(MessageStream<Value, Value>),
     /// The last message was read.
     Complete,
+    /// A read has got the error, with this text. No later one may see a regular end.
+    Failed(String),
 }
 
 impl MessageReader {
@@ -142,21 +152,23 @@ impl MessageReader {
     /// The operation raises the exception of `create_end` after the last message.
     fn read_message(&self, py: Python<'_>, create_end: fn() -> PyErr) -> PyResult<Operation> {
         record_read(py, self.upstream.get().and_then(Option::as_ref))?;
-        let (source, turn) = (self.source.clone(), yield_if_due(py)?);
-        Ok(Operation::new(async move {
-            turn.await;
-            let item = source.clone().poll_value(|source, context| {
-                if let Some(Source::Frames(frames)) = source {
-                    *source = Some(Source::Messages(MessageStream::from_frames(frames.take_inner()?)));
-                }
-                let Some(Source::Messages(messages)) = source else { return Poll::Ready(Ok(None)) };
-                let item = ready!(messages.poll_next_unpin(context));
-                if item.is_none() {
-                    *source = Some(Source::Complete);
-                }
-                Poll::Ready(Ok(item))
-            });
-            Ok(ReceivedItem { item: item.await?, source, create_end })
+        let slot = self.source.clone();
+        Ok(self.reads.create_read(&self.source, yield_if_due(py)?, move |source, context| {
+            if let Some(Source::Frames(frames)) = source {
+                *source = Some(Source::Messages(MessageStream::from_frames(frames.take_inner()?)));
+            }
+            let item = match source {
+                Some(Source::Messages(messages)) => ready!(messages.poll_next_unpin(context)),
+                Some(Source::Failed(text)) => return Poll::Ready(Err(Error::Stream(text.clone()))),
+                _ => None,
+            };
+            match &item {
+                None if source.is_some() => *source = Some(Source::Complete),
+                Some(Err(MessageError::Stream(error))) => *source = Some(Source::Failed(error.to_string())),
+                Some(Err(MessageError::Application(_))) => *source = Some(Source::Failed(AFTER_FINAL_ERROR.into())),
+                _ => {}
+            }
+            Poll::Ready(Ok(ReceivedItem { item, source: slot.clone(), create_end }))
         }))
     }
 }
@@ -167,7 +179,7 @@ impl MessageReader {
     #[new]
     #[pyo3(signature = (*_arguments, **_keywords))]
     fn new(_arguments: &Bound<'_, PyTuple>, _keywords: Option<&Bound<'_, PyDict>>) -> Self {
-        Self { source: PollSlot::new(None), upstream: OnceLock::new() }
+        Self { source: PollSlot::new(None), reads: ReadQueue::new(), upstream: OnceLock::new() }
     }
 
     fn _set_frames(&self, frames: &ByteStream) -> Result<(), Error> {
@@ -179,6 +191,11 @@ impl MessageReader {
     #[getter]
     fn _is_complete(&self) -> Result<bool, Error> {
         Ok(matches!(*self.source.lock()?, Some(Source::Complete)))
+    }
+
+    #[getter]
+    fn _has_ended(&self) -> Result<bool, Error> {
+        Ok(!matches!(*self.source.lock()?, Some(Source::Frames(_) | Source::Messages(_))))
     }
 
     /// Returns a handle that tells where the stream's time went. Call it before the stream is sent or read.
@@ -208,7 +225,7 @@ impl MessageReader {
     }
 }
 
-/// Converts to a message, or else raises the exception that ends the iteration. An error closes `source`.
+/// Converts to a message, or else raises the exception that ends the iteration. An invalid message fails `source`.
 struct ReceivedItem {
     item: Item,
     source: PollSlot<Source>,
@@ -222,17 +239,20 @@ impl<'py> IntoPyObject<'py> for ReceivedItem {
 
     fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
         let convert = |value| {
-            let object = ReceivedValue(value).into_pyobject(py);
-            object.map_err(|error| PyErr::from(Error::Stream(format!("cannot decode a message: {error}"))))
+            ReceivedValue(value).into_pyobject(py).map_err(|error| {
+                let text = format!("cannot decode a message: {error}");
+                _ = self.source.lock().map(|mut source| source.replace(Source::Failed(text.clone())));
+                self.source.wake_waiters();
+                PyErr::from(Error::Stream(text))
+            })
         };
-        let result = match self.item {
+        match self.item {
             Some(Ok(message)) => convert(message),
             Some(Err(MessageError::Application(error))) => {
                 convert(error).and_then(create_application_error).and_then(Err)
             }
             Some(Err(MessageError::Stream(error))) => Err(Error::from_stream(error).into()),
-            None => return Err((self.create_end)()),
-        };
-        result.inspect_err(|_| self.source.clear())
+            None => Err((self.create_end)()),
+        }
     }
 }

@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
-use pyo3::types::PyDict;
-use pyo3::types::PyTuple;
+use pyo3::types::{PyDict, PyString, PyTuple};
 use tercet::{Address, Config, ConfigError, Node, NodeBuilder, NodeId, ReferenceError, RestartReport, StartError, Uri};
 use tercet_blob::Blobs;
 use tercet_proto::redact_secrets;
@@ -98,7 +98,7 @@ impl NativeNode {
         let load_queue = LoadQueue::default();
         if has_object_loader {
             let load_queue = load_queue.clone();
-            builder = builder.object_loader(move |_, key| load_queue.clone().load_object(key));
+            builder = builder.object_loader(move |node, key| load_queue.clone().load_object(node, key));
         }
         let node = match state_directory {
             Some(path) => wait_for_start(py, builder.state_directory(extract_path(path)?))?,
@@ -314,6 +314,9 @@ impl<'py> IntoPyObject<'py> for ShutdownCompletion {
 }
 
 fn parse_node_ids(texts: &Bound<'_, PyAny>) -> PyResult<HashSet<NodeId>> {
+    if texts.is_instance_of::<PyString>() {
+        return Err(PyTypeError::new_err("expected an iterable of node IDs, such as [node_id], got a string"));
+    }
     collect_elements(texts)?.iter().map(|text| text.extract::<&str>()?.parse().map_err(to_value_error)).collect()
 }
 

@@ -30,6 +30,12 @@ const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 thread_local! {
     pub static CHECKS_SIGNALS: Cell<bool> = const { Cell::new(true) };
+    static IS_BLOCKED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the future that this thread polls is that of [`Operation::wait`].
+pub fn is_thread_blocked() -> bool {
+    IS_BLOCKED.get()
 }
 
 /// Lets this thread wait without taking the GIL in between. It must be neither the main thread nor a handler's.
@@ -100,7 +106,11 @@ impl Operation {
         let waker = Waker::from(Arc::new(ThreadWaker(thread::current())));
         loop {
             // A signal handler may have forked.
-            if let Poll::Ready(result) = future.get_mut()?.poll_unpin(&mut Context::from_waker(&waker)) {
+            let future = future.get_mut()?;
+            IS_BLOCKED.set(true);
+            let poll = future.poll_unpin(&mut Context::from_waker(&waker));
+            IS_BLOCKED.set(false);
+            if let Poll::Ready(result) = poll {
                 return self.convert_outcome(py, result);
             }
             let parked_at = Instant::now();

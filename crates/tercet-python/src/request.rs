@@ -12,6 +12,7 @@ use tercet::{RequestError, Value};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
+use crate::directory_hold::DirectoryHold;
 use crate::error::{Error, NotExecutedError};
 use crate::exit::extract_path;
 use crate::fork::ProcessLocal;
@@ -54,6 +55,7 @@ pub struct Request {
     started_at: OnceLock<Instant>,
     mean_duration: MeanDuration,
     result_memory: Option<Arc<ResultMemory>>,
+    directory_hold: DirectoryHold,
     context: ProcessLocal<tercet::Context>,
     arguments: ProcessLocal<Mutex<Value>>,
     outcome: ProcessLocal<Mutex<Option<Outcome>>>,
@@ -83,6 +85,7 @@ impl Request {
             started_at: OnceLock::new(),
             mean_duration,
             result_memory,
+            directory_hold: DirectoryHold::new(context.node()),
             context: ProcessLocal::new(context),
             arguments: ProcessLocal::new(arguments.into()),
             outcome: ProcessLocal::new(None.into()),
@@ -113,6 +116,7 @@ impl Request {
             *mean_duration = (3 * *mean_duration + started_at.elapsed()) / 4;
         }
         let outcome = outcome.lock().take().unwrap_or_else(|| Err(self.create_failure(default_message.into())));
+        self.directory_hold.release();
         // The receiver is gone if the node has stopped.
         _ = sender.send(outcome);
     }
@@ -223,6 +227,11 @@ impl Request {
 
     fn record_failure(&self, message: String) {
         self.record_outcome(Err(self.create_failure(message)));
+    }
+
+    /// Records that the task was cancelled, which does not end a thread that it has awaited. Call it before the reply.
+    fn record_interruption(&self) {
+        self.directory_hold.keep_until_exit();
     }
 
     fn send_reply(&self) {

@@ -94,6 +94,8 @@ impl Save {
     #[pyo3(signature = (_value, /))]
     fn send<'py>(this: &Bound<'py, Self>, _value: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
         static PREPARE_WAKEUP: LazyImport = LazyImport::new();
+        static PREPARE_TASK: LazyImport = LazyImport::new();
+        call_python(PREPARE_TASK.import(this.py(), "tercet._save", "prepare_task")?, (this,))?;
         let wakeup = this.as_super().get().resume_task(this.py())?;
         call_python(PREPARE_WAKEUP.import(this.py(), "tercet._save", "prepare_wakeup")?, (this, wakeup))
     }

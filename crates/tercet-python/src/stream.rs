@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt};
@@ -17,9 +17,10 @@ use tokio::io::{AsyncReadExt, AsyncWrite};
 
 use crate::error::Error;
 use crate::exit::extract_path;
-use crate::interrupt::{InterruptWatch, install_handler};
+use crate::interrupt::InterruptWatch;
 use crate::operation::{NONE, Operation};
 use crate::poll_slot::PollSlot;
+use crate::read_queue::ReadQueue;
 use crate::runtime::ensure_runtime;
 use crate::save::{ReplacementFlag, Save, StopFunction, save_stream, spawn_stoppable};
 use crate::time_slice::yield_if_due;
@@ -34,11 +35,11 @@ pub const CONSUMED: Error = Error::Usage("the stream was already sent, read, sav
 #[pyclass(module = "tercet", frozen)]
 pub struct ByteStream {
     inner: PollSlot<tercet::ByteStream>,
+    reads: ReadQueue,
     /// The number of bytes that its sender has declared, including those already read, or None.
     #[pyo3(get)]
     length: Option<u64>,
     is_received: bool,
-    is_pipe: bool,
     upstream: Option<Upstream>,
     /// A chunk may have been read, so the rest is not the whole stream.
     is_read: AtomicBool,
@@ -63,10 +64,6 @@ impl ByteStream {
     }
 
     pub fn take_inner(&self) -> Result<tercet::ByteStream, Error> {
-        if self.is_pipe {
-            // `asyncio.run` may have replaced it since `from_file`. The caller has the GIL.
-            Python::attach(install_handler);
-        }
         self.inner.take()?.ok_or(CONSUMED)
     }
 
@@ -76,26 +73,27 @@ impl ByteStream {
             length: stream.length(),
             inner: PollSlot::new(stream),
             is_received: false,
-            is_pipe: false,
+            reads: ReadQueue::new(),
             is_read: false.into(),
             stop_consumer: OnceLock::new(),
         }
     }
 
-    fn read_next(&self, py: Python<'_>) -> PyResult<impl Future<Output = Result<Option<Bytes>, Error>> + use<>> {
+    /// `convert` gets the next chunk, or `None` after the last one.
+    fn read_next<T>(&self, py: Python<'_>, convert: fn(Option<Bytes>) -> Result<T, Error>) -> PyResult<Operation>
+    where
+        T: for<'py> IntoPyObject<'py> + Send + 'static,
+    {
         record_read(py, self.upstream.as_ref())?;
         let turn = yield_if_due(py)?;
         self.is_read.store(true, Ordering::Relaxed);
         // A local stream may read a file, which needs the runtime's thread pool.
         let runtime = if self.is_received { None } else { Some(ensure_runtime()?) };
-        let read = self.inner.clone().poll_value(move |stream, context| {
+        Ok(self.reads.create_read(&self.inner, turn, move |stream, context| {
             let _guard = runtime.map(|runtime| runtime.enter());
-            match stream {
-                Some(stream) => stream.poll_next_unpin(context).map(Option::transpose).map_err(Error::from_stream),
-                None => Poll::Ready(Err(CONSUMED)),
-            }
-        });
-        Ok(turn.then(|()| read))
+            let chunk = ready!(stream.as_mut().ok_or(CONSUMED)?.poll_next_unpin(context));
+            Poll::Ready(convert(chunk.transpose().map_err(Error::from_stream)?))
+        }))
     }
 
     /// Runs `consumer` with [`spawn_stoppable`], and lets `close` stop it.
@@ -147,8 +145,7 @@ impl ByteStream {
         };
         let (file, is_pipe) = py.detach(open_file).map_err(|error| Error::from_file(&path, error))?;
         let stream = tercet::ByteStream::from_file(file);
-        let stream = if is_pipe { InterruptWatch::new(py).guard_end(stream) } else { stream };
-        Ok(Self { is_pipe, ..Self::from_local(stream) })
+        Ok(Self::from_local(if is_pipe { InterruptWatch::new(py)?.guard_end(stream) } else { stream }))
     }
 
     /// Returns a writer, and a stream of the bytes that are written to it. With a `length`, any other count fails it.
@@ -162,7 +159,7 @@ impl ByteStream {
 
     /// Reads the next chunk, or None after the last one.
     fn read_chunk(&self, py: Python<'_>) -> PyResult<Operation> {
-        self.read_next(py).map(Operation::new)
+        self.read_next(py, Ok)
     }
 
     /// Reads the rest of the stream into memory. Dropping the operation stops it.
@@ -221,7 +218,7 @@ impl ByteStream {
     }
 
     fn __anext__(&self, py: Python<'_>) -> PyResult<Operation> {
-        Ok(Operation::new(self.read_next(py)?.map(|chunk| chunk?.ok_or(Error::EndOfIteration))))
+        self.read_next(py, |chunk| chunk.ok_or(Error::EndOfIteration))
     }
 }
 

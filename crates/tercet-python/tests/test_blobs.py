@@ -264,6 +264,28 @@ async def test_interceptors_see_the_calls_of_a_fetch(host: tercet.Node, client: 
     assert check.handled_methods.count("Blob.open_blob") == 2
 
 
+async def test_default_of_an_interceptor_does_not_replace_the_metadata_of_a_blob(
+    host: tercet.Node, client: tercet.Node
+) -> None:
+    tenants, content = set(), bytes(1_000_000)
+
+    class DefaultTenant(tercet.Interceptor):
+        def before_call(self, method: str, metadata: dict[str, str]) -> None:
+            metadata.setdefault("tenant", "default")
+
+        def around_handler(self, interface: str, method: str, context: tercet.Context) -> contextlib.nullcontext[None]:
+            tenants.add(context.metadata["tenant"])
+            return contextlib.nullcontext()
+
+    blob = await client.connect(host.publish("blob", await host.host_blob(content)))
+    tercet.set_interceptors([DefaultTenant()])
+    try:
+        assert await client.fetch_blob(blob.with_options(metadata={"tenant": "a"})).read_all() == content
+    finally:
+        tercet.set_interceptors([])
+    assert tenants == {"a"}
+
+
 async def test_progress_of_a_fetch_restarts_the_timeout_of_its_handler(host: tercet.Node) -> None:
     class Worker:
         @tercet.method

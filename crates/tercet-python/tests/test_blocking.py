@@ -1,6 +1,5 @@
 """Use without an event loop, and from several threads and processes."""
 
-import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -122,12 +121,7 @@ def test_interpreter_exits_cleanly_while_a_native_call_runs_python_code(statemen
         "echo.echo(value=Rows())",
         "tercet.load_uri(Blocker())",
         "tercet.Node(allowed_peers=Rows())",
-        pytest.param(
-            "echo.echo(value=JobWithFinalizer())",
-            marks=pytest.mark.xfail(
-                sys.version_info < (3, 14), strict=True, raises=AssertionError, reason="the exit waits only 1 s"
-            ),
-        ),
+        "echo.echo(value=JobWithFinalizer())",
     ],
 )
 def test_interpreter_exits_cleanly_if_blocked_code_returns_during_the_finalization(statement: str) -> None:

@@ -229,6 +229,7 @@ def test_reader_that_continues_after_interrupts_gets_every_message_and_the_error
                     return [*items, error.value]
 
         print(all(read_messages(event) == [*range(300), "final"] for event in range(1, 30)))
+        sys.setprofile(None)
     """)
     assert (process.stdout, process.stderr) == ("True\n", "")
 

@@ -51,6 +51,46 @@ def test_pipe_that_ends_after_an_interrupt_fails_its_stream(kind: str, signal_na
     assert (process.stdout.split(), process.stderr) == (2 * ["KeyboardInterrupt", "True", "data"], "")
 
 
+@pytest.mark.parametrize("kind", ["bytes", "messages"])
+@pytest.mark.parametrize(
+    "installation", ["", "asyncio.get_running_loop().add_signal_handler(signal.SIGINT, asyncio.current_task().cancel)"]
+)
+def test_handler_that_is_installed_during_a_stream_keeps_the_check(kind: str, installation: str) -> None:
+    process = run_script(f"""
+        async def interrupt():
+            {installation}
+            signal.raise_signal(signal.SIGINT)
+            await asyncio.sleep(10)
+
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        reader, writer = os.pipe()
+        stream = {STREAMS[kind]}
+        read_stream = stream.read_all().wait if "{kind}" == "bytes" else lambda: list(stream)
+        try:
+            asyncio.run(interrupt())
+        except (KeyboardInterrupt, asyncio.CancelledError):
+            os.close(writer)
+        read_stream()
+    """)
+    assert "the pipe ended after SIGINT" in process.stderr
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_output_of_an_asyncio_subprocess_is_a_pipe(is_interrupted: bool) -> None:
+    process = run_script(f"""
+        async def read_output():
+            signal.signal(signal.SIGINT, lambda *_: None)
+            producer = await asyncio.create_subprocess_exec("sleep", "100", stdout=asyncio.subprocess.PIPE)
+            stream = tercet.MessageStream(producer.stdout)
+            if {is_interrupted}:
+                signal.raise_signal(signal.SIGINT)
+            producer.kill()
+            print([line async for line in stream])
+        asyncio.run(read_output())
+    """)
+    assert "the pipe ended after SIGINT" in process.stderr if is_interrupted else process.stdout == "[]\n"
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
 @pytest.mark.parametrize("action", ["SIG_IGN", "SIG_DFL"])
 def test_stream_of_a_pipe_keeps_the_action_of_sigint(action: str, signal_number: signal.Signals) -> None:

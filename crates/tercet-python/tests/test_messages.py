@@ -95,7 +95,8 @@ async def test_error_of_the_source_ends_the_stream(receive, is_async, error, exp
             messages.append(message)
     # A failed byte stream discards what its receiver has not read.
     assert messages == [7] or (messages == [] and expected_type is tercet.StreamError)
-    assert await anext(stream, "end") == "end"
+    with pytest.raises(tercet.StreamError):
+        await anext(stream, "end")
 
 
 async def test_cancelled_source_does_not_look_complete(receive):
@@ -356,19 +357,81 @@ def test_blocking_source_has_a_decimal_context_of_its_own() -> None:
         assert (list(tercet.MessageStream(generate_precisions())), decimal.getcontext().prec) == ([20], 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the blocked read holds the lock of the file's buffer")
-@pytest.mark.parametrize("last_statement", ["stream.close(); time.sleep(2); os._exit(not source.closed)", "sys.exit()"])
-def test_buffered_file_of_a_quiet_pipe_can_be_closed(last_statement: str) -> None:
+@pytest.mark.parametrize(
+    ("source", "last_statement"),
+    [
+        *itertools.product(
+            ["sys.stdin.buffer", "sys.stdin"], ["stream.close()\n        while not source.closed: pass", ""]
+        ),
+        ("(line for line in sys.stdin)", ""),
+    ],
+)
+def test_buffered_file_of_a_quiet_pipe_can_be_closed(source: str, last_statement: str) -> None:
     process = run_script(f"""
         import resource, select, time
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         reader, writer = os.pipe()
         os.dup2(reader, 0)
         os.write(writer, b"incomplete line")
-        source = sys.stdin.buffer
+        source = {source}
         stream = tercet.MessageStream(source)
         while select.select([reader], [], [], 0)[0]:
             time.sleep(0.01)
         {last_statement}
     """)
     assert process.returncode == 0, process.stderr
+
+
+@pytest.mark.parametrize("error", [OSError("disk failure"), tercet.ApplicationError("final")])
+async def test_no_read_of_a_failed_stream_sees_its_end(receive: ReceiveStream, error: Exception) -> None:
+    async def raise_error() -> AsyncIterator[int]:
+        raise error
+        yield 0
+
+    stream = await receive(raise_error())
+    outcomes = await asyncio.gather(*(anext(stream) for _ in range(3)), return_exceptions=True)
+    assert [type(outcome) for outcome in outcomes[1:]] == 2 * [tercet.StreamError]
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+async def test_stream_that_has_ended_is_not_a_source(receive: ReceiveStream, is_closed: bool) -> None:
+    stream = await receive(range(3))
+    if is_closed:
+        stream.close()
+    assert [message async for message in stream] == ([] if is_closed else [0, 1, 2])
+    with pytest.raises(ValueError, match="closed or exhausted"):
+        tercet.MessageStream(stream)
+
+
+async def test_closing_a_relay_closes_the_stream_that_is_its_source() -> None:
+    is_closed = asyncio.Event()
+
+    async def generate_forever() -> AsyncIterator[int]:
+        try:
+            while True:
+                yield 0
+        finally:
+            is_closed.set()
+
+    source = tercet.MessageStream(generate_forever())
+    relay = tercet.MessageStream(source)
+    await anext(relay)
+    relay.close()
+    await asyncio.wait_for(is_closed.wait(), 10)
+
+
+def test_source_that_returns_at_the_end_of_its_loop_fails_its_stream() -> None:
+    async def absorb_cancellation() -> AsyncIterator[int]:
+        with contextlib.suppress(asyncio.CancelledError):
+            yield 0
+            await asyncio.sleep(10)
+
+    async def open_streams() -> list[tercet.MessageStream[int]]:
+        streams = [tercet.MessageStream(absorb_cancellation()) for _ in range(30)]  # Tasks are cancelled in any order.
+        await asyncio.gather(*map(anext, streams))
+        await asyncio.sleep(0.01)
+        return streams
+
+    for stream in asyncio.run(open_streams()):
+        with pytest.raises(tercet.StreamError, match="interrupted"):
+            next(stream)

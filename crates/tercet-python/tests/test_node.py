@@ -150,3 +150,8 @@ def test_exception_in_a_log_filter_loses_only_its_line(caplog: pytest.LogCapture
             sender.send(line)
         _forward_events(receiver)
     assert caplog.messages == ["second"]
+
+
+def test_string_is_refused_as_a_list_of_node_ids() -> None:
+    with pytest.raises(TypeError, match="iterable of node IDs"):
+        tercet.Node(allowed_peers=tercet.NodeKey.generate().id)

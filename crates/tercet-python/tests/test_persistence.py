@@ -1,6 +1,7 @@
 """Persistent objects, with Python as their host and as their holder."""
 
 import asyncio
+import contextlib
 import gc
 import shutil
 import subprocess
@@ -13,6 +14,8 @@ from pathlib import Path
 import pytest
 
 import tercet
+from objects import wait_until
+from scripts import run_script
 
 
 class HostProcess:
@@ -242,3 +245,67 @@ def test_node_with_a_loader_is_collected_after_its_shutdown(tmp_path):
     del node
     while reference():
         gc.collect()
+
+
+@pytest.mark.parametrize("task_kind", ["method", "loader", "finished_method"])
+async def test_cancelled_task_keeps_the_directory_from_a_successor(tmp_path, task_kind):
+    has_started, may_return = threading.Event(), threading.Event()
+
+    async def write_in_thread(*_):
+        await asyncio.to_thread(lambda: (has_started.set(), may_return.wait()))
+
+    class Register:
+        @tercet.method
+        async def write(self):
+            await write_in_thread()
+
+    options = {"key": tercet.NodeKey.generate(), "state_directory": tmp_path, "config": {"shutdown_timeout": "10ms"}}
+    try:
+        async with tercet.Node(object_loader=write_in_thread, **options) as node:
+            work = node.load_persistent("a") if task_kind == "loader" else node.host_persistent("a", Register()).write()
+            await asyncio.to_thread(has_started.wait)
+            if task_kind == "finished_method":
+                may_return.set()
+                await work
+        with contextlib.nullcontext() if task_kind == "finished_method" else pytest.raises(BlockingIOError):
+            await (await asyncio.to_thread(tercet.Node, **options)).shutdown()
+    finally:
+        may_return.set()
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+async def test_loader_that_outlasts_its_timeout_is_the_only_one_of_its_key(tmp_path, is_async):
+    keys, may_return = [], threading.Event()
+
+    def load(node, key):
+        keys.append(key)
+        may_return.wait()
+        return Value()
+
+    async def load_async(node, key):
+        return await asyncio.to_thread(load, node, key)
+
+    options = {"key": tercet.NodeKey.generate(), "state_directory": tmp_path, "config": {"call_timeout": "200ms"}}
+    async with tercet.Node(object_loader=load_async if is_async else load, **options) as node:
+        try:
+            for _ in range(3):
+                with pytest.raises(tercet.BrokenReferenceError, match="call_timeout"):
+                    await node.load_persistent("a")
+            await wait_until(lambda: keys)
+            assert keys == ["a"]
+        finally:
+            may_return.set()
+
+
+def test_exit_in_an_async_loader_fails_only_its_load(tmp_path):
+    process = run_script(f"""
+        async def exit_process(node, key):
+            sys.exit(3)
+
+        async def load_object():
+            key = tercet.NodeKey.generate()
+            async with tercet.Node(key=key, state_directory="{tmp_path}", object_loader=exit_process) as node:
+                print(*await asyncio.gather(node.load_persistent("a"), return_exceptions=True))
+        asyncio.run(load_object())
+    """)
+    assert (process.returncode, "SystemExit" in process.stdout) == (0, True)

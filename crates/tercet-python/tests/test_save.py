@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import sys
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -160,9 +159,6 @@ async def test_cancelled_task_that_cancels_a_save_is_not_cancelled_again(tmp_pat
     assert await task == 4
 
 
-@pytest.mark.xfail(
-    sys.version_info < (3, 12), strict=True, raises=AssertionError, reason="`wait_for` gets one error for two requests"
-)
 async def test_cancellation_that_coincides_with_a_timeout_around_wait_for_is_repeated(tmp_path: Path) -> None:
     _, save, replace_file = start_save(tmp_path / "file")
 
@@ -182,16 +178,38 @@ async def test_cancellation_that_coincides_with_a_timeout_around_wait_for_is_rep
     assert task.cancelled()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="asyncio discards the result of a task that has ended")
-async def test_task_that_is_cancelled_after_the_task_of_its_save_has_ended_gets_the_result(tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_waited", [False, True])
+async def test_task_that_is_cancelled_after_the_task_of_its_save_has_ended_gets_the_result(
+    tmp_path: Path, has_waited: bool
+) -> None:
     _, save, replace_file = start_save(tmp_path / "file")
 
-    async def await_save_task() -> int:
+    async def await_save_task() -> None:
         save_task = asyncio.create_task(save)
         save_task.add_done_callback(lambda _: task.cancel())  # It precedes the callback that resumes `task`.
-        replace_file()
-        return await save_task
+        if has_waited:
+            asyncio.get_running_loop().call_soon(replace_file)
+        else:
+            replace_file()
+            save.wait()
+        lengths.append(await save_task)
+        await asyncio.sleep(10)
 
-    task = asyncio.create_task(await_save_task())
+    lengths, task = [], asyncio.create_task(await_save_task())
+    await asyncio.wait([task])
+    assert (lengths, task.cancelled()) == ([4], True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K33")
+async def test_task_that_is_cancelled_in_gather_gets_the_result_of_its_save(tmp_path: Path) -> None:
+    _, save, replace_file = start_save(tmp_path / "file")
+
+    async def gather_save() -> list[int]:
+        return await asyncio.gather(save)
+
+    task = asyncio.create_task(gather_save())
+    await asyncio.sleep(0.01)
+    replace_file()
+    task.cancel()
     await asyncio.wait([task])
     assert not task.cancelled()

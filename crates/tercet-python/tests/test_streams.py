@@ -234,3 +234,31 @@ async def test_gathered_reads_of_ready_messages_keep_their_order() -> None:
     time.sleep(0.01)  # The next read has to yield.
     reads += [anext(stream) for _ in range(10)]
     assert await asyncio.gather(*reads) == list(range(20))
+
+
+@pytest.mark.parametrize("has_messages", [False, True])
+async def test_waiting_reads_get_items_in_the_order_of_their_waits(has_messages: bool) -> None:
+    writer, chunks = tercet.ByteStream.pipe()
+    stream = tercet.MessageStream(iter(chunks.__next__, None)) if has_messages else chunks
+    first_read = asyncio.create_task(anext(stream))
+    await asyncio.sleep(0.01)
+    second_read = anext(stream)
+    # Both items arrive before the event loop can resume the first read.
+    for item in (b"first", b"second"):
+        writer.write(item).wait()
+    time.sleep(0.1)
+    second_item = await second_read
+    assert (await first_read, second_item) == (b"first", b"second")
+
+
+async def test_read_that_is_not_being_waited_for_delays_no_other() -> None:
+    writer, stream = tercet.ByteStream.pipe()
+    unstarted_read, cancelled_read = anext(stream), anext(stream)
+    tasks = [asyncio.create_task(cancelled_read), asyncio.create_task(anext(stream))]
+    await asyncio.sleep(0.01)
+    tasks[0].cancel()
+    writer.write(b"0").wait()
+    assert next(stream) == b"0"  # The tasks cannot run meanwhile.
+    for index, read in enumerate([tasks[1], cancelled_read, unstarted_read], 1):
+        await writer.write(b"%d" % index)
+        assert await read == b"%d" % index

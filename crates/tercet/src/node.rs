@@ -119,6 +119,12 @@ impl Node {
         self.supervisor().collect_statistics()
     }
 
+    /// Returns the bytes of all streams and large messages so far, in both directions. For the timeout of the command.
+    #[doc(hidden)]
+    pub fn count_transferred_bytes(&self) -> u64 {
+        self.supervisor().partitions.iter().map(|shared| shared.lock().endpoint.count_transferred_bytes()).sum()
+    }
+
     /// Returns what the peer of each session holds.
     pub fn peers(&self) -> Vec<PeerStatistics> {
         self.supervisor().partitions.iter().flat_map(|shared| shared.lock().endpoint.list_peers()).collect()

@@ -10,5 +10,5 @@
   finalizers which commit an SQLite connection fail in another thread.
 - **Cost:** A finalizer that blocks, or a method that blocks an event loop in another thread, delays the exit after Ctrl-C
   by up to that timeout, or until the next Ctrl-C.
-- **Limit:** An object that an interrupted method or a stream's source still uses is dropped only when that ends, if ever.
+- **Later:** The shutdown also [waits for objects that are in use](object-in-use-at-shutdown.md).
 - **Test:** `crates/tercet-python/tests/test_cancellation.py`: `test_interrupt_during_a_call_waits_for_the_finalizers`.

@@ -4,6 +4,5 @@
 - **Symptom:** In a `gather` of 300 reads of messages that had arrived, read 256 got message 299.
 - **Cause:** The read that had to yield began a new time slice when it was created, so the later ones overtook it.
 - **Fix:** The slice ends when the thread has yielded. Until then every new operation yields too.
-- **Limit:** A message that arrives between the polls of two waiting reads goes to the second. A queue of reads would prevent that,
-  but a read whose wait was cancelled can be awaited again, so it would block the others for as long as it is referenced.
+- **Later:** Waiting reads [have a queue](concurrent-reads.md).
 - **Test:** `crates/tercet-python/tests/test_streams.py`: `test_gathered_reads_of_ready_messages_keep_their_order`.

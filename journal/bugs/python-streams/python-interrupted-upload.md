@@ -13,6 +13,5 @@
   runs too late and turns off that of `asyncio.run`.
 - **Cost:** One `unsafe` block. A program that survives SIGINT gets the error even if its producer survives too; it can use
   `ByteStream.pipe` instead.
-- **Limit:** `signal.signal` removes the function until the next such stream is created or sent. A generator that reads a pipe must
-  check its producer itself.
+- **Limit:** A generator that reads a pipe must check its producer itself.
 - **Test:** `crates/tercet-python/tests/test_interrupted_pipe.py`.

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{io, iter};
 
@@ -31,11 +31,7 @@ pub struct BlobUploads {
     blobs: Vec<(Blobs, u64)>,
     /// For all blobs together. It exists once there is one.
     progress_bar: Option<ProgressBar>,
-    /// Those of the streams among the arguments, whose progress counts too.
-    pub stream_bars: Vec<ProgressBar>,
-    /// The chunks of the result's streams.
-    chunk_count: Arc<AtomicU64>,
-    /// Has a receiver for each of those chunks that waits for its `--output`.
+    /// Has a receiver for each chunk of the result's streams that waits for its `--output`.
     output_guards: watch::Sender<()>,
     /// Set once all bytes of all blobs have arrived.
     is_delivered: Arc<AtomicBool>,
@@ -46,8 +42,8 @@ pub struct ReleaseWatch(JoinHandle<bool>);
 
 impl BlobUploads {
     pub fn new(node: Node, timeout: Duration) -> Self {
-        let (blobs, progress_bar, stream_bars, chunk_count, output_guards, is_delivered) = Default::default();
-        Self { node, timeout, blobs, progress_bar, stream_bars, chunk_count, output_guards, is_delivered }
+        let (blobs, progress_bar, output_guards, is_delivered) = Default::default();
+        Self { node, timeout, blobs, progress_bar, output_guards, is_delivered }
     }
 
     pub async fn host_file(&mut self, path: &str, progress_bars: &MultiProgress) -> Result<Reference> {
@@ -104,7 +100,6 @@ impl BlobUploads {
                     chunk = download.next() => chunk?,
                     error = uploads.wait_for_stall() => Err(io::Error::new(io::ErrorKind::TimedOut, error)),
                 };
-                uploads.chunk_count.fetch_add(1, Ordering::Relaxed);
                 let guard = uploads.output_guards.subscribe();
                 Some((chunk, (download, uploads, Some(guard))))
             },
@@ -117,8 +112,7 @@ impl BlobUploads {
         for interval in list_poll_intervals() {
             let blob_bytes = self.blobs.iter().map(|(blobs, _)| blobs.statistics().sent_bytes).sum::<u64>();
             self.progress_bar.iter().for_each(|bar| bar.set_position(blob_bytes));
-            let stream_bytes = self.stream_bars.iter().map(ProgressBar::position).sum::<u64>();
-            let count = blob_bytes + stream_bytes + self.chunk_count.load(Ordering::Relaxed);
+            let count = self.node.count_transferred_bytes();
             if count != last_count || !self.output_guards.is_closed() {
                 (last_count, progress_at) = (count, Instant::now());
             } else if progress_at.elapsed() >= self.timeout {

@@ -123,16 +123,29 @@ fn exit_with_4_after_a_timeout() {
 
 #[test]
 fn outlast_the_timeout_while_a_large_argument_makes_progress() {
+    echo_through_slow_proxy(false, json!({}));
+}
+
+#[test]
+fn outlast_the_timeout_of_a_call_with_a_blob_while_a_large_result_makes_progress() {
+    echo_through_slow_proxy(true, json!({ "unused": { "$blob": "node.toml" } }));
+}
+
+fn echo_through_slow_proxy(is_result_slow: bool, mut arguments: serde_json::Value) {
     let (fixture, proxy) = (Fixture::start(), TcpListener::bind("127.0.0.1:0").unwrap());
     let uri: tercet::Uri = fixture.read_file("service.uri").parse().unwrap();
     fixture.write_file("service.uri", uri.with_addresses([proxy.local_addr().unwrap().into()]).expose());
     fixture.write_file("node.toml", "paths = 'tcp_only'");
     // This needs over 6 s at the proxy's rate.
-    fixture.write_file("arguments.json", json!({ "value": "x".repeat(4_000_000) }).to_string());
+    arguments["value"] = "x".repeat(4_000_000).into();
+    fixture.write_file("arguments.json", arguments.to_string());
     let host_address = fixture.node.local_address().unwrap();
     thread::spawn(move || -> io::Result<()> {
         let (mut caller, mut buffer) = (proxy.accept()?.0, [0; 16_000]);
         let mut host = TcpStream::connect(host_address)?;
+        if is_result_slow {
+            std::mem::swap(&mut caller, &mut host);
+        }
         let mut reverse_path = (host.try_clone()?, caller.try_clone()?);
         thread::spawn(move || io::copy(&mut reverse_path.0, &mut reverse_path.1));
         while let length @ 1.. = caller.read(&mut buffer)? {
@@ -141,7 +154,9 @@ fn outlast_the_timeout_while_a_large_argument_makes_progress() {
         }
         Ok(())
     });
-    fixture.call_service(&["echo", "@arguments.json", "--config", "node.toml", "--timeout", "4s"]).expect_text();
+    fixture
+        .call_service(&["echo", "@arguments.json", "--config", "node.toml", "--timeout", "4s", "--unchecked"])
+        .expect_text();
 }
 
 #[test]

@@ -72,6 +72,10 @@ impl StreamTable {
         self.class_bytes[class.get_index()][direction as usize]
     }
 
+    pub fn count_transferred_bytes(&self) -> u64 {
+        self.class_bytes.as_flattened().iter().sum()
+    }
+
     pub(super) fn record_class_bytes(&mut self, class: ClassId, direction: Direction, byte_count: usize) {
         self.class_bytes[class.get_index()][direction as usize] += byte_count as u64;
     }

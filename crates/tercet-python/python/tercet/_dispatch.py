@@ -17,7 +17,9 @@ from tercet._event_loop import get_driver
 from tercet._finalizers import FinalizerQueue
 from tercet._handlers import HostedObject, run_builtin_method
 from tercet._loader import ObjectLoader
-from tercet._native import LoadRequest, NativeNode, Reference, Request, RequestQueue, call_in_main_thread
+from tercet._messages import wait_for_closed_sources
+from tercet._native import LoadRequest, NativeNode, Reference, Request, RequestQueue
+from tercet._thread_callbacks import run_thread_callbacks
 from tercet._thread_pool import ThreadPool
 
 _MAX_BUILTIN_THREAD_COUNT = 8
@@ -49,6 +51,11 @@ def _is_bound_to_live_thread(hosted: HostedObject) -> bool:
     return has_async_methods and hosted.loop_thread is not None and hosted.loop_thread.is_alive()
 
 
+def _is_pinned(hosted: HostedObject) -> bool:
+    """Whether even a shutdown leaves the object to its thread. A daemon thread may never get to drop it."""
+    return _is_bound_to_live_thread(hosted) and hosted.loop_thread is not None and not hosted.loop_thread.daemon
+
+
 class Dispatcher:
     """Owns the objects of one node. Its thread passes the calls of `def` methods to `executor`."""
 
@@ -69,8 +76,6 @@ class Dispatcher:
         self._is_shutting_down = False
         self._shutdown_loops: set[asyncio.AbstractEventLoop] = set()
         self._shutdown_threads: set[threading.Thread] = set()
-        # Released objects that wait for the thread of their event loop.
-        self._deferred_keys: set[int] = set()
         self._node = node
         threading.Thread(target=self._serve_events, name="tercet-dispatcher", daemon=True).start()
 
@@ -98,21 +103,17 @@ class Dispatcher:
         with suppress(RuntimeError):
             self._shutdown_loops.add(asyncio.get_running_loop())
 
-    def drop_released_objects(self) -> None:
-        """Drops the objects that were released after this thread's event loop had stopped serving them."""
-        thread = threading.current_thread()
-        with suppress(ForkedProcessError):
-            for object_key in self._deferred_keys.copy():
-                self._node.check_process()
-                if _check_object(self._objects, object_key, lambda hosted: hosted.loop_thread is thread):
-                    self._deferred_keys.discard(object_key)
-                    self._objects.pop(object_key, None)
-
     def drop_final_objects(self) -> None:
         """Drops the objects that were left to the thread that waits for the shutdown."""
         with suppress(ForkedProcessError):
             self._node.check_process()
-            _drop_objects(self._objects, self._is_left_to_shutdown)
+            thread = threading.current_thread()
+            _drop_objects(
+                self._objects,
+                lambda hosted: (
+                    self._is_left_to_thread(hosted) and (hosted.loop_thread is thread or not _is_pinned(hosted))
+                ),
+            )
             self._drop_loop_objects()
 
     def _drop_loop_objects(self) -> None:
@@ -135,7 +136,12 @@ class Dispatcher:
         self._builtin_executor.shutdown(wait=False)
         self._loader_executor.shutdown(wait=False)
         self._drop_remaining_objects()
+        for object_key in list(self._objects):
+            self._defer_release(object_key)
         self._finalizers.executor.shutdown(wait=True)
+        # The thread that is the last to use an object drops it.
+        wait_for_closed_sources()
+        self._executor.wait_until_idle(None)
         self._queue.close()  # `Node.shutdown` waits for this.
 
     def _drop_remaining_objects(self) -> None:
@@ -145,32 +151,28 @@ class Dispatcher:
             with suppress(RuntimeError):  # It was closed meanwhile.
                 loop.call_soon_threadsafe(self._drop_loop_objects)
                 loop.call_soon_threadsafe(completion.set)
-        _drop_objects(
-            self._objects, lambda hosted: not (hosted.loop in completions or self._is_left_to_shutdown(hosted))
-        )
+        _drop_objects(self._objects, lambda hosted: not (hosted.loop in completions or self._is_left_to_thread(hosted)))
         for loop, completion in completions.items():
             while loop.is_running() and loop not in self._shutdown_loops and not completion.is_set():
                 completion.wait(_LOOP_POLL_INTERVAL_SECONDS)
-        _drop_objects(
-            self._objects, lambda hosted: not (_has_running_loop(hosted) or self._is_left_to_shutdown(hosted))
-        )
+        _drop_objects(self._objects, lambda hosted: not (_has_running_loop(hosted) or self._is_left_to_thread(hosted)))
 
-    def _is_left_to_shutdown(self, hosted: HostedObject) -> bool:
-        """Whether the thread that has started the shutdown ran the object's event loop, which has stopped."""
-        return hosted.loop_thread in self._shutdown_threads and not _has_running_loop(hosted)
+    def _is_left_to_thread(self, hosted: HostedObject) -> bool:
+        """Whether the object's event loop has stopped, and its thread has started the shutdown or must drop it."""
+        return (hosted.loop_thread in self._shutdown_threads or _is_pinned(hosted)) and not _has_running_loop(hosted)
 
-    def _defer_release(self, object_key: int) -> bool:
+    def _defer_release(self, object_key: int | None) -> bool:
         """Returns whether a released object, whose loop no longer serves it, is left to that loop's thread."""
-        if _check_object(self._objects, object_key, _is_bound_to_live_thread):
-            self._deferred_keys.add(object_key)
-            if _check_object(self._objects, object_key, lambda hosted: hosted.loop_thread is threading.main_thread()):
-                call_in_main_thread(self.drop_released_objects)
-            elif loop := getattr(self._objects.get(object_key), "loop", None):
-                with suppress(RuntimeError):  # It is closed.
-                    loop.call_soon_threadsafe(self.drop_released_objects)
+        hosted = self._objects.get(object_key)
+        if hosted and hosted.loop and hosted.loop_callbacks and _is_bound_to_live_thread(hosted):
+            loop, callbacks = hosted.loop, hosted.loop_callbacks
+            del hosted  # The other thread must have the last reference.
+            callbacks.add_callback(partial(self._objects.pop, object_key, None))
+            with suppress(RuntimeError):  # It is closed.
+                loop.call_soon_threadsafe(run_thread_callbacks)
             return True
-        return self._is_shutting_down and _check_object(
-            self._objects, object_key, lambda hosted: _has_running_loop(hosted) or self._is_left_to_shutdown(hosted)
+        return self._is_shutting_down and bool(
+            hosted and (_has_running_loop(hosted) or self._is_left_to_thread(hosted))
         )
 
     def _handle_events(self, events: list[object]) -> bool:

@@ -65,3 +65,12 @@ def get_driver() -> _Driver:
                 _drivers.pop(other_loop, None)
         driver = _drivers[loop] = _Driver(loop)
     return driver
+
+
+def is_task_interrupted() -> bool:
+    """Whether the current coroutine's task was cancelled, even if it has caught that, or its event loop was closed."""
+    try:
+        task = asyncio.current_task()
+    except RuntimeError:
+        return True
+    return task is None or task.cancelling() > 0

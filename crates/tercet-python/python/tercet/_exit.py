@@ -2,6 +2,7 @@
 
 import atexit
 
+from tercet._messages import release_standard_input
 from tercet._native import stop_other_threads
 
 
@@ -16,6 +17,7 @@ class _ExitHook:
     def __del__(self) -> None:
         if self._is_exiting:  # `multiprocessing` drops the handlers of a child without running them.
             stop_other_threads()
+            release_standard_input()
 
 
 def register_exit_hook() -> None:

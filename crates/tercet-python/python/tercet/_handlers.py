@@ -4,7 +4,6 @@ import asyncio
 import contextvars
 import itertools
 import logging
-import threading
 import traceback
 import types
 from collections.abc import Callable, Coroutine, Generator
@@ -13,9 +12,11 @@ from functools import partial
 from typing import Any
 
 from tercet._errors import format_exception
+from tercet._event_loop import is_task_interrupted
 from tercet._interceptors import intercept_handler
 from tercet._interface import get_interface
 from tercet._native import Request
+from tercet._thread_callbacks import get_thread_callbacks
 from tercet._variables import set_variables
 
 _logger = logging.getLogger("tercet")
@@ -36,7 +37,8 @@ class HostedObject:
             if any(method.is_async for method in self.interface.methods.values()):
                 message = f"{type(target).__qualname__} has async methods; host it from a running event loop"
                 raise RuntimeError(message) from None
-        self.loop_thread = threading.current_thread() if self.loop else None
+        self.loop_callbacks = get_thread_callbacks() if self.loop else None
+        self.loop_thread = self.loop_callbacks.thread if self.loop_callbacks else None
         self._target = target
         # Threads do not share their variables, whose values can be mutable, as `decimal`'s context is.
         self._variables = _object_variables.get(contextvars.copy_context() if self.loop else contextvars.Context())
@@ -61,9 +63,11 @@ class HostedObject:
             raise
         except BaseException as error:
             _report_exception(request, error)
-            if isinstance(error, KeyboardInterrupt) or (isinstance(error, SystemExit) and _is_from_signal(error)):
+            if is_exit_request(error):
                 raise
         finally:
+            if request.has_started and is_task_interrupted():
+                request.record_interruption()
             request.send_reply()
 
     def _enter_interceptors(self, request: Request) -> AbstractContextManager[object]:
@@ -134,6 +138,11 @@ def _run_steps(
             if is_first_step and is_concurrent:
                 request.unblock_queue()
             is_first_step = False
+
+
+def is_exit_request(error: BaseException) -> bool:
+    """Whether `error` must end the event loop. A `sys.exit` in code that a peer has started must not."""
+    return isinstance(error, KeyboardInterrupt) or (isinstance(error, SystemExit) and _is_from_signal(error))
 
 
 def _is_from_signal(error: BaseException) -> bool:

@@ -9,6 +9,8 @@ from contextlib import contextmanager
 from typing import Any
 
 from tercet._errors import format_exception
+from tercet._event_loop import is_task_interrupted
+from tercet._handlers import is_exit_request
 from tercet._native import LoadRequest, Reference
 from tercet._variables import set_variables
 
@@ -40,7 +42,12 @@ class ObjectLoader:
         """The task that runs the coroutine must have no context variables."""
         with _report_exception(request):
             set_variables(self._variables)
-            self._send_object(request, await self._load(self._node, request.key))
+            try:
+                target = await self._load(self._node, request.key)
+            finally:
+                if is_task_interrupted():
+                    request.record_interruption()
+            self._send_object(request, target)
 
     def _send_object(self, request: LoadRequest, target: object) -> None:
         if inspect.iscoroutine(target):
@@ -59,6 +66,6 @@ def _report_exception(request: LoadRequest) -> Iterator[None]:
         yield
     except BaseException as error:
         request.send_failure(format_exception(error))
-        if not isinstance(error, Exception):
+        if isinstance(error, asyncio.CancelledError | GeneratorExit) or is_exit_request(error):
             raise
         _logger.error("object_loader raised an exception for the key %r", request.key, exc_info=error)

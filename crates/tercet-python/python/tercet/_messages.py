@@ -6,7 +6,9 @@ import io
 import logging
 import os
 import stat
+import sys
 import threading
+import time
 import weakref
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
 from contextlib import suppress
@@ -29,11 +31,17 @@ T = TypeVar("T")
 
 # After this time, another thread closes a source that still waits for its next message.
 _CLOSE_DELAY_SECONDS = 0.5
+# How long a shutdown waits for the sources of the streams that it has ended.
+_SHUTDOWN_TIMEOUT_SECONDS = 1
 _INTERRUPTED_MESSAGE = "the source of the MessageStream was interrupted"
 _END = object()
 
 _logger = logging.getLogger("tercet")
 _source_tasks: set["_SourceTask"] = set()
+# By the thread of their blocking source.
+_source_writers = weakref.WeakKeyDictionary[threading.Thread, MessageWriter]()
+# A source that stays blocked delays only one shutdown.
+_awaited_threads = weakref.WeakSet[threading.Thread]()
 _used_sources = weakref.WeakSet[object]()
 # The native module keeps here the received streams that a task or thread has read last.
 _latest_read: ContextVar[object] = ContextVar("tercet_latest_read", default=None)
@@ -55,7 +63,7 @@ class MessageStream(MessageReader, Generic[T]):
     def __init__(self, source: AsyncIterable[T] | Iterable[T]) -> None:
         writer, frames = MessageWriter.pipe()
         self._set_frames(frames)
-        if _has_ended(source):
+        if _has_ended(source) or (isinstance(source, MessageStream) and source._has_ended):
             _claim_source(source)
             raise ValueError(
                 f"{source!r} was already closed or exhausted; use [] as the source of an empty MessageStream"
@@ -81,6 +89,13 @@ def _claim_source(source: T) -> T:
     return source
 
 
+def _finish_stream(writer: MessageWriter, watch: InterruptWatch | None) -> None:
+    if watch and (reason := watch.find_error()):
+        writer.abort(reason)
+    else:
+        writer.finish()
+
+
 def _end_stream(writer: MessageWriter, error: Exception) -> None:
     if isinstance(error, ApplicationError):
         try:
@@ -100,6 +115,9 @@ def _has_ended(source: object) -> bool:
 
 def _is_pipe(source: object) -> bool:
     """A file object without a descriptor may wrap a pipe, unless it can seek. A Unix socket counts as a pipe."""
+    if isinstance(source, asyncio.StreamReader):
+        transport = getattr(source, "_transport", None)
+        return transport is not None and not isinstance(transport.get_extra_info("sockname"), tuple)
     if not isinstance(source, io.IOBase):
         return False
     with suppress(Exception):
@@ -107,6 +125,38 @@ def _is_pipe(source: object) -> bool:
     with suppress(Exception):
         return not source.seekable()
     return True
+
+
+def _unwrap_buffers(source: object) -> object:
+    """Returns the raw file below a reader, whose `close` does not wait for the lock that a blocked read holds."""
+    with suppress(ValueError):  # It is detached.
+        buffer = source.buffer if type(source) is io.TextIOWrapper else source
+        if type(buffer) is io.BufferedReader:
+            return buffer.raw
+    return source
+
+
+def _list_running_sources() -> list[tuple[threading.Thread, MessageWriter]]:
+    threads = [reference() for reference in _source_writers.keyrefs()]
+    return [(thread, _source_writers[thread]) for thread in threads if thread and thread.is_alive()]
+
+
+def wait_for_closed_sources() -> None:
+    """Lets the sources whose streams have ended release their objects. One that stays blocked is left behind."""
+    deadline = time.monotonic() + _SHUTDOWN_TIMEOUT_SECONDS
+    for thread, writer in _list_running_sources():
+        with suppress(ForkedProcessError):
+            if writer.is_closed and thread not in _awaited_threads:
+                thread.join(deadline - time.monotonic())
+                _awaited_threads.add(thread)
+
+
+def release_standard_input() -> None:
+    """The interpreter aborts if a source's read holds the lock of this file when the finalization closes it."""
+    if _list_running_sources():
+        for file in (sys.stdin, sys.__stdin__):
+            if isinstance(raw_file := _unwrap_buffers(file), io.FileIO):
+                raw_file.close()
 
 
 class _BlockingSource:
@@ -121,6 +171,7 @@ class _BlockingSource:
         context = Context()
         context.run(set_variables, copy_context())
         sender = threading.Thread(target=context.run, args=(self._send_messages,), name="tercet-source", daemon=True)
+        _source_writers[sender] = self._writer
         sender.start()
         if hasattr(self._source, "close") and not inspect.isgenerator(self._source):  # A running one refuses `close`.
             arguments = (self._writer.closed(), sender)
@@ -135,9 +186,7 @@ class _BlockingSource:
                 if generator is not None and generator.gi_frame is None:
                     return
                 if (message := next(self._source, _END)) is _END:
-                    if self._interrupt_watch and (reason := self._interrupt_watch.find_error()):
-                        return self._writer.abort(reason)
-                    return self._writer.finish()
+                    return _finish_stream(self._writer, self._interrupt_watch)
                 if not self._writer.send(message).wait():
                     return
         except Exception as error:
@@ -145,17 +194,17 @@ class _BlockingSource:
                 _end_stream(self._writer, error)
         finally:
             self._writer.abort(_INTERRUPTED_MESSAGE)
-            self._close_source()
+            self._close_source(self._source)
 
     def _close_if_blocked(self, closed: Operation[None], sender: threading.Thread) -> None:
         disable_signal_checks()
         closed.wait()
         sender.join(_CLOSE_DELAY_SECONDS)
-        self._close_source()
+        self._close_source(_unwrap_buffers(self._source))
 
-    def _close_source(self) -> None:
-        if hasattr(self._source, "close") and self._close_permit.acquire(blocking=False):
-            self._source.close()
+    def _close_source(self, source: object) -> None:
+        if hasattr(source, "close") and self._close_permit.acquire(blocking=False):
+            source.close()
 
 
 class _SourceTask:
@@ -163,7 +212,8 @@ class _SourceTask:
 
     def __init__(self, source: AsyncIterator[object], writer: MessageWriter) -> None:
         get_driver().close_listeners.add(self)
-        self._writer, self._task = writer, asyncio.create_task(_send_until_closed(source, writer))
+        watch = InterruptWatch() if _is_pipe(source) else None
+        self._writer, self._task = writer, asyncio.create_task(_send_until_closed(source, writer, watch))
         _source_tasks.add(self)
         self._task.add_done_callback(lambda _: _source_tasks.discard(self))
 
@@ -172,15 +222,18 @@ class _SourceTask:
             self._writer.abort(_INTERRUPTED_MESSAGE)
 
 
-async def _send_async(source: AsyncIterator[object], writer: MessageWriter) -> None:
+async def _send_async(
+    source: AsyncIterator[object], writer: MessageWriter, watch: InterruptWatch | None, parent: asyncio.Task[Any]
+) -> None:
     try:
         # Other code, such as `shutdown_asyncgens`, can close a source at any suspension. That would look like its end.
         while not _has_ended(source):
             try:
                 message = await anext(source)
             except StopAsyncIteration:
-                if not isinstance(source, MessageStream) or source._is_complete:
-                    writer.finish()
+                # The end of an event loop cancels both tasks, and a source can catch that and return.
+                if not parent.cancelling() and (not isinstance(source, MessageStream) or source._is_complete):
+                    _finish_stream(writer, watch)
                 return
             if not await writer.send(message):
                 return
@@ -188,11 +241,16 @@ async def _send_async(source: AsyncIterator[object], writer: MessageWriter) -> N
         _end_stream(writer, error)
 
 
-async def _send_until_closed(source: AsyncIterator[object], writer: MessageWriter) -> None:
+async def _send_until_closed(
+    source: AsyncIterator[object], writer: MessageWriter, watch: InterruptWatch | None
+) -> None:
     """Also ends a source that is waiting for its next message when the receiver stops."""
+    parent = asyncio.current_task()
+    assert parent is not None
     context = copy_context()  # The source's clean-up may reset the variables that it has set.
     tasks: list[asyncio.Task[Any]] = [
-        asyncio.create_task(work, context=context) for work in (_send_async(source, writer), writer.closed())
+        asyncio.create_task(work, context=context)
+        for work in (_send_async(source, writer, watch, parent), writer.closed())
     ]
     try:
         await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -207,3 +265,5 @@ async def _send_until_closed(source: AsyncIterator[object], writer: MessageWrite
 async def _close_async(source: AsyncIterator[object]) -> None:
     if hasattr(source, "aclose"):
         await source.aclose()
+    elif isinstance(source, MessageStream):
+        source.close()

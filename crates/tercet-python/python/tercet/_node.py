@@ -14,6 +14,7 @@ from tercet._interceptors import handler_context
 from tercet._loader import ObjectLoader
 from tercet._logging import start_log_thread
 from tercet._native import BlobConfig, BlobFetch, NativeNode, NodeKey, Operation, Reconnecting, Reference
+from tercet._thread_callbacks import run_thread_callbacks
 from tercet._thread_pool import ThreadPool
 
 _DEFAULT_THREAD_COUNT = 64
@@ -31,7 +32,7 @@ class Node:
         config: Path of a TOML configuration file, or a dictionary with the same keys and values.
         max_handler_threads: Number of `def` methods that can run at the same time. One caller gets at most 3/4 of
             the threads that the others leave free. Default: 64, and one more for each caller that would otherwise wait
-            for methods that have waited 1 s for peers, up to 1,024 in all.
+            for long methods of a few callers, or for methods that wait for peers, up to 1,024 in all.
         name: The node's name in logs and `tercet top`.
         allowed_peers: IDs of the only nodes with which this one has sessions, whichever dials. Default: any node.
         trusted_givers: IDs of further allowed nodes, whose gifts also admit the nodes that they introduce.
@@ -75,6 +76,7 @@ class Node:
             state_directory,
             loader is not None,
         )
+        self._has_state_directory = state_directory is not None
         self._dispatcher: Dispatcher | None = None
         self._dispatcher_lock = threading.Lock()
         if loader:
@@ -94,8 +96,7 @@ class Node:
     def host(self, target: object) -> Reference:
         """Returns a reference to `target`, which the node keeps until every reference to it is released."""
         hosted = HostedObject(target)
-        if self._dispatcher:
-            self._dispatcher.drop_released_objects()
+        run_thread_callbacks()
         with self._lock_dispatcher() as dispatcher:
             return dispatcher.host_object(hosted)
 
@@ -242,7 +243,16 @@ class Node:
     def _start_shutdown(self, timeout: timedelta | None) -> Operation[None]:
         if self._dispatcher:
             self._dispatcher.record_shutdown()
-        return self._node.shutdown(timeout, self._dispatcher.drop_final_objects if self._dispatcher else lambda: None)
+        return self._node.shutdown(timeout, self._finish_shutdown)
+
+    def _finish_shutdown(self) -> None:
+        if self._dispatcher:
+            self._dispatcher.drop_final_objects()
+        # A method that still runs keeps its object from being finalized, but also a successor from serving.
+        if self._has_state_directory:
+            self._executor.shutdown(wait=False)
+        else:
+            self._executor.delay_exit()
 
     def __enter__(self) -> Self:
         return self

@@ -3,7 +3,7 @@
 import asyncio
 import sys
 import weakref
-from collections.abc import Generator, Iterator
+from collections.abc import Generator, Iterator, Mapping
 from functools import partial
 from typing import Any, cast
 
@@ -13,18 +13,14 @@ _WAIT_FOR_CODE = asyncio.tasks.wait_for.__code__
 
 
 class _Cancellation:
-    """The latest request to cancel `task`, which has not raised `CancelledError` in it."""
+    """The requests to cancel `task`, beyond the first `earlier_count`, which have not raised `CancelledError` in it."""
 
-    def __init__(self, task: asyncio.Task[Any], message: object) -> None:
-        self._task, self._message, self._earlier_count = task, message, task.cancelling() - 1
+    def __init__(self, task: asyncio.Task[Any], message: object, earlier_count: int = sys.maxsize) -> None:
+        self._task, self._message, self._earlier_count = task, message, min(earlier_count, task.cancelling() - 1)
         self._origins: list[_Cancellation] = []
 
     def record_origins(self) -> None:
-        """Finds the tasks that await this one and have passed the request on. It must run within their `cancel`."""
-        for waiter in asyncio.all_tasks(self._task.get_loop()):
-            if waiter.cancelling() and getattr(waiter, "_fut_waiter", None) is self._task:
-                self._origins.append(_Cancellation(waiter, self._message))
-                self._origins[-1].record_origins()
+        self._origins = _find_origins(self._task, self._message)
 
     def repeat_request(self, _: object = None) -> None:
         """An `asyncio.timeout` that has ended meanwhile has withdrawn its request."""
@@ -36,6 +32,16 @@ class _Cancellation:
         else:
             self._task.uncancel()
             self._task.cancel(self._message)
+
+
+def _find_origins(task: asyncio.Task[Any], message: object) -> list[_Cancellation]:
+    """Finds the tasks that await `task` and have passed a request on to it. It must run within their `cancel`."""
+    origins = []
+    for waiter in asyncio.all_tasks(task.get_loop()):
+        if waiter.cancelling() and getattr(waiter, "_fut_waiter", None) is task:
+            origins.append(_Cancellation(waiter, message))
+            origins[-1].record_origins()
+    return origins
 
 
 def await_save(save: Save, awaiter: Iterator[asyncio.Future[None]]) -> Generator[Any, None, Any]:
@@ -55,10 +61,20 @@ def prepare_wakeup(save: Save, wakeup: asyncio.Future[None]) -> asyncio.Future[N
     """Lets `save` decide on the cancellations of the current task while that waits for `wakeup`."""
     if task := asyncio.current_task():
         wakeup.cancel = partial(_cancel_wakeup, save, task, weakref.ref(wakeup))  # type: ignore[method-assign]
-        if sys.version_info < (3, 12) and task.get_coro() is cast(object, save):
-            # `wait_for` runs `save` as a task, whose result a cancellation discards unless the task is done.
-            task.done = partial(_is_task_done, save, weakref.ref(task))  # type: ignore[method-assign]
     return wakeup
+
+
+def prepare_task(save: Save) -> None:
+    """Keeps a cancellation from discarding the result of the current task, if `save` is its coroutine."""
+    task = asyncio.current_task()
+    if task is None or task.get_coro() is not cast(object, save) or isinstance(task.cancel, partial):
+        return
+    task.cancel = partial(_cancel_task, weakref.ref(task))  # type: ignore[method-assign]
+    if sys.version_info < (3, 12):  # `wait_for` runs `save` as a task, and keeps its result only if that is done.
+        counts = weakref.WeakKeyDictionary(
+            {other: other.cancelling() for other in asyncio.all_tasks() if other.cancelling()}
+        )
+        task.done = partial(_is_task_done, save, weakref.ref(task), counts)  # type: ignore[method-assign]
 
 
 def _cancel_wakeup(
@@ -75,14 +91,32 @@ def _cancel_wakeup(
     return True
 
 
-def _is_task_done(save: Save, task_reference: weakref.ref[asyncio.Task[Any]]) -> bool:
-    """Replaces `Task.done`. For a cancelled `wait_for`, it stops `save`, or makes `Task.result` block for it."""
+def _cancel_task(task_reference: weakref.ref[asyncio.Task[Any]], msg: object = None) -> bool:
+    """Replaces `Task.cancel`. A task that awaits this one would discard its result if that returned False."""
+    task = task_reference()
+    assert task is not None
+    if not task.done() or task.cancelled():
+        return type(task).cancel(task, msg)
+    origins = _find_origins(task, msg)
+    for origin in origins:
+        task.get_loop().call_soon(origin.repeat_request)  # After its task has got the result.
+    return bool(origins)
+
+
+def _is_task_done(
+    save: Save, task_reference: weakref.ref[asyncio.Task[Any]], earlier_counts: Mapping[asyncio.Task[Any], int]
+) -> bool:
+    """Replaces `Task.done`. For a cancelled `wait_for`, it stops `save`, or makes `Task.result` block for it.
+
+    One `CancelledError` can stand for several requests, so `earlier_counts` has those from before the wait.
+    """
     task, error = task_reference(), sys.exception()
     assert task is not None
     if isinstance(error, asyncio.CancelledError) and _is_handled_by_wait_for(error) and not save._try_stop():
         task.result = save.wait  # type: ignore[method-assign]
         if caller := asyncio.current_task():
-            caller.get_loop().call_soon(_Cancellation(caller, next(iter(error.args), None)).repeat_request)
+            cancellation = _Cancellation(caller, next(iter(error.args), None), earlier_counts.get(caller, 0))
+            caller.get_loop().call_soon(cancellation.repeat_request)
         return True
     return type(task).done(task)
 

@@ -430,6 +430,11 @@ impl Endpoint {
         statistics
     }
 
+    /// Returns the bytes of all streams and large messages so far, in both directions.
+    pub fn count_transferred_bytes(&self) -> u64 {
+        self.0.tables.streams.count_transferred_bytes()
+    }
+
     /// The driver adds the calls that it has started.
     fn collect_class_statistics(&self) -> ClassStatisticsMap {
         let (table, streams) = (self.get_classes(), &self.0.tables.streams);
