@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::process::Resource;
 use tercet::__private::{PeerSemaphore, ProcessLocal, RacyLazy};
-use tercet::{Metadata, Node, NodeId, Uri};
+use tercet::{Metadata, Node, NodeId, Remote, Uri};
 use tokio::task::AbortHandle;
 
 use crate::content::{Content, create_tree_storage};
@@ -140,11 +140,18 @@ impl Blobs {
         PERMITS.get().acquire_one((descriptor_limit / DESCRIPTOR_LIMIT_PER_SAVE).max(1) as usize, host_id).await
     }
 
-    pub(crate) fn create_member(&self, content: &Arc<Content>, metadata: Metadata) -> Member {
+    pub(crate) fn create_member(&self, blob: &BlobRef, content: &Arc<Content>, metadata: Metadata) -> Member {
         let BlobConfig { location, max_upload_rate, misbehavior, .. } = self.config();
         let sender = Sender::new(content.clone(), self.traffic().clone(), *max_upload_rate, *misbehavior);
         let uploader = Uploader::new(sender, content.layout(), false);
-        Member::new(&self.node, location.clone(), metadata, uploader, *max_upload_rate != Some(0))
+        Member::new(
+            &self.node,
+            blob.object_id().map(|id| id.host()),
+            location.clone(),
+            metadata,
+            uploader,
+            *max_upload_rate != Some(0),
+        )
     }
 
     pub(crate) fn serve_in_background(&self, member: Member, memory_bytes: u64) {

@@ -101,6 +101,19 @@ impl Content {
         self.pieces().without(&self.recovered_pieces)
     }
 
+    /// See [`Offer::delayed`](crate::protocol::Offer::delayed).
+    pub fn list_delayed_pieces(&self, is_slowed_by_disk: bool) -> Option<PieceSet> {
+        match is_slowed_by_disk && !self.pieces.lock().is_full() {
+            true => Some(PieceSet::full(self.layout.piece_count()).without(&self.list_served_pieces())),
+            false => (!self.recovered_pieces.is_clear()).then(|| self.recovered_pieces.clone()),
+        }
+    }
+
+    /// Whether a write waits for the synchronization of earlier ones.
+    pub fn is_waiting_for_disk(&self) -> bool {
+        self.writeback.try_lock().is_err()
+    }
+
     /// Call it once every segment of these pieces has been written.
     pub fn add_pieces(&self, indices: Range<usize>) {
         self.pieces.lock().insert_range(indices);

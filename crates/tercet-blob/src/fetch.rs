@@ -263,7 +263,7 @@ impl Fetch {
             let result = match body {
                 Body::Inline(stream) => receive_inline(stream, content, blobs.traffic(), report_progress).await,
                 Body::Pieces(blob, source) => {
-                    let member = member.get_or_insert_with(|| blobs.create_member(content, metadata.clone()));
+                    let member = member.get_or_insert_with(|| blobs.create_member(&blob, content, metadata.clone()));
                     // The peers go on delivering while the host restarts.
                     tokio::select! {
                         result = download_pieces(blobs, &blob, source.clone(), member, content, report_progress) => result,

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use futures_util::stream;
 use parking_lot::Mutex;
-use tercet::{ByteStream, Context, Grant, ReferenceState, Remote};
+use tercet::__private::RevocationScope;
+use tercet::{ByteStream, Context, Grant, NodeId, ReferenceState, Remote};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::content::Content;
 use crate::hosted_file::LoadedFile;
-use crate::mesh::{Link, Links, Role, SourceObject, Tracker, Uploader};
+use crate::mesh::{Link, Links, Role, SourceObject, Tracker, Uploader, guard_link};
 use crate::monitor::report_during;
 use crate::protocol::{
     Blob, Introduction, Joined, MAX_INLINE_BYTES, MAX_PEERS, Membership, MembershipRef, OpenedBlob, Peers, SourceRef,
@@ -30,8 +31,15 @@ pub(crate) struct HostedBlob {
     copy: Arc<SetOnce<HostedCopy>>,
     _hashing_guard: Option<DropGuard>,
     traffic: Arc<Traffic>,
-    tracker: Arc<Mutex<Tracker<SourceRef>>>,
+    tracker: Arc<Mutex<Tracker<MemberSource>>>,
     source_lifetime: Duration,
+}
+
+#[derive(Clone)]
+struct MemberSource {
+    reference: SourceRef,
+    /// Present if the member's gift can be revoked.
+    scope: Option<RevocationScope>,
 }
 
 struct HostedCopy {
@@ -60,7 +68,7 @@ impl HostedBlob {
             }
         }
         traffic.statistics.lock().hosted_blob_count += 1;
-        let tracker = Tracker::new(|source: &SourceRef| source.state() == ReferenceState::Healthy);
+        let tracker = Tracker::new(|source: &MemberSource| source.reference.state() == ReferenceState::Healthy);
         let source_lifetime = config.source_lifetime.max(MIN_SOURCE_LIFETIME);
         Ok(Self { copy, _hashing_guard, traffic, tracker: Arc::new(Mutex::new(tracker)), source_lifetime })
     }
@@ -89,7 +97,7 @@ impl Blob for HostedBlob {
         let description = content.description();
         if description.length > MAX_INLINE_BYTES {
             // It is returned through the caller's gift, so it ends with that gift.
-            let object = SourceObject { uploader: uploader.clone(), role: Role::Host { recipient: context.caller() } };
+            let object = SourceObject { uploader: uploader.clone(), role: Role::for_host(context.caller()) };
             return OpenedBlob { description, content: None, source: Some(SourceRef::new(context.node(), object)) };
         }
         // It is read only when its bytes can leave.
@@ -103,16 +111,17 @@ impl Blob for HostedBlob {
     }
 
     async fn join(&self, context: Context, location: Location, source: Option<SourceRef>) -> Result<Joined, String> {
+        let (node_id, scope) = (context.caller(), RevocationScope::find(&context));
         if let Some(source) = &source {
             source.ready().await.map_err(|error| error.to_string())?;
             if source.object_id().map(|id| id.host()) != Some(context.caller()) {
                 return Err("`source` is not hosted by the caller".into());
             }
         }
-        let (member_id, links) =
-            self.tracker.lock().add_member(Instant::now(), context.caller(), location, source.clone());
-        let source_lifetime = self.source_lifetime;
-        let entry = MemberEntry { member_id, tracker: Arc::downgrade(&self.tracker), source_lifetime };
+        let source = source.map(|reference| MemberSource { reference, scope: scope.clone() });
+        let (member_id, links) = self.tracker.lock().add_member(Instant::now(), node_id, location, source.clone());
+        let (tracker, source_lifetime) = (Arc::downgrade(&self.tracker), self.source_lifetime);
+        let entry = MemberEntry { member_id, node_id, scope, tracker, source_lifetime };
         let peers = entry.create_introductions(links);
         Ok(Joined { member_id, membership: MembershipRef::new(context.node(), entry), peers })
     }
@@ -120,18 +129,27 @@ impl Blob for HostedBlob {
 
 struct MemberEntry {
     member_id: u64,
-    tracker: Weak<Mutex<Tracker<SourceRef>>>,
+    node_id: NodeId,
+    scope: Option<RevocationScope>,
+    tracker: Weak<Mutex<Tracker<MemberSource>>>,
     source_lifetime: Duration,
 }
 
 impl MemberEntry {
-    fn create_introductions(&self, Links { links, is_top_level }: Links<SourceRef>) -> Peers {
+    /// Leaves out the links of which one end is revoked.
+    fn create_introductions(&self, Links { links, is_top_level, own_source }: Links<MemberSource>) -> Peers {
         let lifetime = self.source_lifetime;
-        let create_introduction = |Link::<SourceRef> { member_id, node_id, shared_depth, source }| {
-            let source = source.restrict(Grant::new().lifetime(lifetime).no_onward_gifts());
-            Introduction { member_id, node_id, shared_depth, lifetime, source }
+        let guard = |scope: &Option<RevocationScope>, reader, source: &MemberSource| {
+            scope.as_ref().is_none_or(|scope| guard_link(scope, reader, source.reference.clone(), lifetime))
         };
-        Peers { introductions: links.into_iter().map(create_introduction).collect(), is_top_level }
+        let create_introduction = |Link::<MemberSource> { member_id, node_id, shared_depth, source }| {
+            let is_guarded = guard(&self.scope, self.node_id, &source)
+                && own_source.as_ref().is_none_or(|own_source| guard(&source.scope, node_id, own_source));
+            let is_one_way = source.scope.is_some() && own_source.is_none();
+            let source = source.reference.restrict(Grant::new().lifetime(lifetime).no_onward_gifts());
+            is_guarded.then_some(Introduction { member_id, node_id, shared_depth, lifetime, source, is_one_way })
+        };
+        Peers { introductions: links.into_iter().filter_map(create_introduction).collect(), is_top_level }
     }
 }
 

@@ -60,6 +60,8 @@ pub trait Source {
     ) -> Result<ByteStream, String>;
     /// Frees the bandwidth of an offer.
     async fn end_offer(&self, context: Context, offer: EndedOffer);
+    /// Refuses the node `reader` for `duration`, and fails its streams. Only the blob's host may call it.
+    async fn exclude_reader(&self, context: Context, reader: NodeId, duration: Duration);
 }
 
 /// The result of [`Blob::open_blob`].
@@ -106,6 +108,9 @@ pub struct Introduction {
     pub lifetime: Duration,
     /// A gift that cannot be passed on.
     pub source: SourceRef,
+    /// Whether the caller must keep its own source from that recipient, because a revocation could not reach it.
+    #[serde(default)]
+    pub is_one_way: bool,
 }
 
 /// The argument of [`Source::request_offer`].
@@ -132,6 +137,9 @@ pub struct Offer {
     pub proposed: Option<Bytes>,
     /// The lowest `shared_depth` among the source's own sources.
     pub import_depth: u8,
+    /// The pieces that it will not offer soon: those of an earlier fetch, or all that it lacks while its disk slows it.
+    #[serde(default)]
+    pub delayed: Option<Bytes>,
 }
 
 /// An offer that the caller has used or declined.

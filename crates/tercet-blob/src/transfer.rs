@@ -8,13 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tercet::ByteStream;
+use tercet::{ByteStream, NodeId};
 use tokio::io::AsyncBufReadExt;
 use tokio::time::Instant;
 
 use crate::buffer_pool::Buffer;
 use crate::content::Content;
 use crate::error::flatten_result;
+use crate::mesh::Exclusions;
 use crate::monitor::Wait;
 use crate::piece_set::PieceSet;
 use crate::protocol::SourceRef;
@@ -32,6 +33,7 @@ pub(crate) struct Sender {
     traffic: Arc<Traffic>,
     max_rate: Option<u64>,
     misbehavior: Option<Misbehavior>,
+    pub exclusions: Exclusions,
 }
 
 impl Sender {
@@ -41,7 +43,7 @@ impl Sender {
         max_rate: Option<u64>,
         misbehavior: Option<Misbehavior>,
     ) -> Self {
-        Self { content: Mutex::new(Some(content)), traffic, max_rate, misbehavior }
+        Self { content: Mutex::new(Some(content)), traffic, max_rate, misbehavior, exclusions: Exclusions::default() }
     }
 
     pub fn content(&self) -> io::Result<Arc<Content>> {
@@ -52,7 +54,13 @@ impl Sender {
         let _content = self.content.lock().take();
     }
 
-    pub fn create_stream(self: Arc<Self>, pieces: &PieceSet, start_offset: u64) -> io::Result<ByteStream> {
+    pub fn create_stream(
+        self: Arc<Self>,
+        reader: NodeId,
+        pieces: &PieceSet,
+        start_offset: u64,
+    ) -> io::Result<ByteStream> {
+        self.exclusions.check_reader(reader)?;
         if !pieces.is_subset(&self.content()?.list_served_pieces()) {
             return Err(io::Error::other("the source does not have all of the requested pieces"));
         }
@@ -66,7 +74,7 @@ impl Sender {
             .sum();
         let segments = stream::iter(layout.list_segments(pieces, start_offset));
         let (max_rate, traffic) = (self.max_rate, self.traffic.clone());
-        let chunks = segments.then(move |segment| self.clone().encode_segment(segment));
+        let chunks = segments.then(move |segment| self.clone().encode_segment(reader, segment));
         let Some(rate) = max_rate else { return Ok(ByteStream::from_stream(chunks).with_length(length)) };
 
         let slice_bytes = ((rate as f64 * SLICE_DURATION.as_secs_f64()) as usize).max(1);
@@ -83,11 +91,12 @@ impl Sender {
         })))
     }
 
-    async fn encode_segment(self: Arc<Self>, segment: Range<u64>) -> io::Result<Bytes> {
+    async fn encode_segment(self: Arc<Self>, reader: NodeId, segment: Range<u64>) -> io::Result<Bytes> {
         let byte_count = segment.end - segment.start;
         let mut buffer = self.traffic.buffers.take_buffer();
         let encode = move |content: &Content| content.encode_segment(&segment, &mut buffer).map(|()| buffer);
         let mut encoded = self.content()?.run_job(encode).await?;
+        self.exclusions.check_reader(reader)?;
         if let (Some(Misbehavior::CorruptRanges), Some(last_byte)) = (self.misbehavior, encoded.last_mut()) {
             *last_byte ^= 1;
         }
@@ -217,7 +226,7 @@ mod tests {
         let original = Arc::new(Content::from_storage(storage.clone(), create_tree()?, LENGTH, &Default::default())?);
         let uploader =
             Uploader::new(Sender::new(original.clone(), traffic.clone(), None, None), original.layout(), true);
-        let source = SourceRef::new(&node, SourceObject { uploader, role: Role::Host { recipient: node.id() } });
+        let source = SourceRef::new(&node, SourceObject { uploader, role: Role::for_host(node.id()) });
         let copy = Arc::new(Content::new(original.description(), storage.clone(), create_tree()?)?);
         let mut pieces = PieceSet::empty(original.layout().piece_count());
         pieces.insert(0);

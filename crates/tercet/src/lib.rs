@@ -71,6 +71,7 @@ mod reference;
 mod reflection;
 mod remote;
 mod replica_set;
+mod revocation_watch;
 mod revoker;
 mod shared;
 mod stream;

@@ -14,6 +14,7 @@ use crate::object::HandlerResult;
 pub use crate::object::{Handler, encode_result, host_object};
 pub use crate::process_local::ProcessLocal;
 pub use crate::reflection::TypeCollector;
+pub use crate::revocation_watch::{RevocationScope, RevocationWatch};
 pub use crate::stream::{Destination, PeerSemaphore, Upstream, Writeback};
 pub use crate::summary::DESCRIBE_METHOD;
 

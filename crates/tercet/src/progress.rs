@@ -33,6 +33,12 @@ impl Context {
     pub fn progress_reporter(&self) -> ProgressReporter {
         ProgressReporter { partition: Arc::downgrade(self.node.shared()), request_id: self.request_id }
     }
+
+    /// Lets a shutdown accept further calls on this call's reference, as it lets a stream continue. For the crate `tercet-blob`.
+    #[doc(hidden)]
+    pub fn mark_as_transfer(&self) {
+        self.node.shared().update(|state| state.endpoint.request(self.request_id).mark_as_transfer());
+    }
 }
 
 impl Node {

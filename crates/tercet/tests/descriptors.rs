@@ -106,7 +106,12 @@ async fn peer_that_asks_for_more_files_than_there_are_descriptors_waits() -> Res
 
     replace_closed_file(directory.path()).await?;
     copy_immutable_files(&greedy_store).await.context("saves of immutable files")?;
-    open_files_before_reading(&greedy_store, &other_store).await.context("results before reads")
+    open_files_before_reading(&greedy_store, &other_store).await.context("results before reads")?;
+
+    // The caller needs more files than the process has descriptors before it reads any.
+    let results = try_join_all((0..CALL_COUNT).map(|_| greedy_store.open(1, false))).await?;
+    download_files(&other_store, 5, 1).await?;
+    try_join_all(results.into_iter().map(read_streams)).await.map(drop)
 }
 
 /// Most file systems give the new file the inode number of the removed one.

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, FusedFuture};
@@ -96,6 +97,8 @@ struct Download<'a> {
     delivery_interval: Duration,
     last_busy_at: Instant,
     next_aging_at: Instant,
+    /// A bit for each of the latest ticks, which is set if a write waited for the disk.
+    disk_waits: u32,
 }
 
 impl<'a> Download<'a> {
@@ -120,6 +123,7 @@ impl<'a> Download<'a> {
             delivery_interval: Duration::ZERO,
             last_busy_at: now,
             next_aging_at: now,
+            disk_waits: 0,
         };
         download.request_offers(now);
         download
@@ -189,6 +193,8 @@ impl<'a> Download<'a> {
             self.next_aging_at = now + AGING_INTERVAL;
             self.sources.picker.age_pieces();
         }
+        self.disk_waits = self.disk_waits << 1 | u32::from(self.content.is_waiting_for_disk());
+        self.uploader.is_slowed_by_disk.store(self.disk_waits.count_ones() > u32::BITS / 2, Relaxed);
         self.sources.picker.remove_overdue_imports(now);
         self.reads.abort_stalled(now, |distance| PEER_TIMEOUT.max(self.windows[distance].overdue_age()));
         for read in self.reads.iter().filter(|read| self.windows[read.distance].is_overdue(now, &read.flight)) {
@@ -280,8 +286,7 @@ impl<'a> Download<'a> {
         if self.can_request_offer(now, key) {
             self.request_offer(now, key, Some(ended_offer));
         } else if let Some(source) = self.sources.get(key) {
-            // Its outcome is awaited, because a dropped call that the source refuses would break the reference.
-            tokio::spawn(source.reference.end_offer(ended_offer));
+            self.registration.notify_peer(source.reference.end_offer(ended_offer));
         }
     }
 
@@ -329,6 +334,7 @@ impl<'a> Download<'a> {
         let decode = |bytes: &[u8]| PieceSet::decode(bytes, piece_count).map_err(BlobError::InvalidData);
         let proposed = offer.proposed.as_deref().filter(|_| key == SourceKey::Host).map(decode).transpose()?;
         self.sources.picker.update_source(key, decode(&offer.available)?, offer.import_depth);
+        self.sources.picker.set_delayed_pieces(key, offer.delayed.as_deref().map(decode).transpose()?);
         self.sources.record_answer(key);
         // The next tick asks again, so a source that answers at once cannot keep this loop busy.
         let Some(offer_id) = offer.id else {
@@ -390,7 +396,7 @@ impl<'a> Download<'a> {
         let flight = self.windows[distance].start_flight(now, pieces.count_ones(..));
         for importer in self.sources.picker.list_importers(key).filter_map(|key| self.sources.get(key)) {
             let member_id = self.registration.member_id().unwrap_or(0);
-            tokio::spawn(importer.reference.announce_import(member_id, pieces.encode()));
+            self.registration.notify_peer(importer.reference.announce_import(member_id, pieces.encode()));
         }
         self.reads.start(Read { key, offer_id, pieces, distance, flight }, &source.reference, receiver);
         if 2 * self.count_free_pieces(now, Distance::Near) <= self.windows[Distance::Near].size() {

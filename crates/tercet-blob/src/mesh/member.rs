@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
-use tercet::{Grant, Metadata, Node, ReferenceState, Remote};
+use tercet::{Call, Grant, Metadata, Node, NodeId, ReferenceState, Remote};
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::uploader::{PeerMessage, Role, SourceObject, Uploader};
@@ -32,21 +34,35 @@ pub(super) struct Registration {
     pub metadata: Metadata,
     /// The member ID and the entry at the host.
     membership: Mutex<Option<(u64, MembershipRef)>>,
+    /// They end with the member, so that an unreachable peer does not delay the node's shutdown.
+    notifications: Mutex<JoinSet<()>>,
 }
 
 impl Member {
-    pub fn new(node: &Node, location: Location, metadata: Metadata, uploader: Arc<Uploader>, is_serving: bool) -> Self {
+    pub fn new(
+        node: &Node,
+        host_id: Option<NodeId>,
+        location: Location,
+        metadata: Metadata,
+        uploader: Arc<Uploader>,
+        is_serving: bool,
+    ) -> Self {
         let (sender, messages) = mpsc::channel(MAX_PEERS);
-        let object = SourceObject { uploader: uploader.clone(), role: Role::Member { messages: sender } };
+        let object = SourceObject { uploader: uploader.clone(), role: Role::Member { host_id, messages: sender } };
         let source = is_serving.then(|| SourceRef::new(node, object));
         let is_listening = !node.addresses().is_empty();
-        let registration = Registration { location, source, is_listening, metadata, membership: Mutex::default() };
+        let (membership, notifications) = Default::default();
+        let registration = Registration { location, source, is_listening, metadata, membership, notifications };
         Self { registration, messages, uploader: CloseOnDrop(uploader) }
     }
 
     /// Serves the complete copy until no node holds its source, or none has read for `idle_timeout`.
     pub async fn serve_copy(self, idle_timeout: Duration) {
-        let Self { registration: Registration { source, membership, .. }, mut messages, uploader } = self;
+        let Self {
+            registration: Registration { source, membership, notifications: _notifications, .. },
+            mut messages,
+            uploader,
+        } = self;
         drop(source);
         let hold_membership = async {
             if let Some((_, membership)) = membership.into_inner() {
@@ -75,6 +91,13 @@ impl Registration {
 
     pub fn has_location(&self) -> bool {
         self.location != Location::default()
+    }
+
+    /// Awaits the outcome of `call` in the background, because a dropped call that is refused would break its reference.
+    pub fn notify_peer(&self, call: Call<()>) {
+        let mut notifications = self.notifications.lock();
+        while notifications.try_join_next().is_some() {}
+        notifications.spawn(call.cancel_on_drop().map(drop));
     }
 
     /// Makes the next request join again.
@@ -113,12 +136,14 @@ impl Registration {
 
     fn greet_peer(&self, member_id: u64, peer: &Introduction) {
         let Introduction { shared_depth, lifetime, .. } = *peer;
-        let Some((source, object_id)) = self.source.as_ref().and_then(|source| Some((source, source.object_id()?)))
+        let Some((source, object_id)) =
+            self.source.as_ref().filter(|_| !peer.is_one_way).and_then(|source| Some((source, source.object_id()?)))
         else {
             return;
         };
         let source = source.restrict(Grant::new().lifetime(lifetime).no_onward_gifts());
-        let greeting = Introduction { member_id, node_id: object_id.host(), shared_depth, lifetime, source };
-        _ = add_metadata(peer.source.clone(), &self.metadata).greet(greeting).detach();
+        let greeting =
+            Introduction { member_id, node_id: object_id.host(), shared_depth, lifetime, source, is_one_way: false };
+        self.notify_peer(add_metadata(peer.source.clone(), &self.metadata).greet(greeting));
     }
 }

@@ -8,6 +8,7 @@
 //! The rest of the crate uses [`Tracker`], [`Uploader`], [`Member`] and [`download_pieces`], and knows nothing of the topology.
 
 mod download;
+mod exclusion;
 mod member;
 mod offers;
 mod picker;
@@ -18,6 +19,7 @@ mod uploader;
 mod window;
 
 pub(crate) use download::download_pieces;
+pub(crate) use exclusion::{Exclusions, guard_link};
 pub(crate) use member::Member;
 pub(crate) use tracker::{Link, Links, Tracker};
 pub(crate) use uploader::{Role, SourceObject, Uploader};

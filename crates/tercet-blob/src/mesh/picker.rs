@@ -65,6 +65,8 @@ struct SourceView {
     /// Only its first announcement of a piece counts, so that false ones cannot delay that piece for ever.
     announced: PieceSet,
     available: PieceSet,
+    /// See [`Offer::delayed`](crate::protocol::Offer::delayed).
+    delayed: Option<PieceSet>,
     /// `available` at the last two calls of `age_pieces`, the older first.
     snapshots: [PieceSet; 2],
     /// The stripes that this recipient imports from it, and the member IDs from which they were computed.
@@ -86,6 +88,7 @@ impl Picker {
             imports: VecDeque::new(),
             announced: empty.clone(),
             available: empty.clone(),
+            delayed: None,
             snapshots: [empty.clone(), empty.clone()],
             stripes: (Vec::new(), empty),
         });
@@ -103,6 +106,10 @@ impl Picker {
             source.available.difference(&available).for_each(|index| self.holder_counts[index] -= 1);
         }
         (source.available, source.import_depth) = (available, import_depth);
+    }
+
+    pub fn set_delayed_pieces(&mut self, key: SourceKey, pieces: Option<PieceSet>) {
+        self.sources.entry(key).and_modify(|source| source.delayed = pieces);
     }
 
     /// The pieces and stripes of an unresponsive source are taken from others.
@@ -192,7 +199,11 @@ impl Picker {
         } else if self.sources.values().filter(is_nearer).count() < MIN_PEERS_TO_SPARE_HOST {
             return missing;
         } else if self.find_import_depth() > 0 {
-            allowed.clear();
+            // It imports only what none of its gateways will offer soon.
+            let is_gateway = |other: &&SourceView| other.is_responsive && Some(other.import_depth) < other.shared_depth;
+            let delayed = self.sources.values().filter(is_gateway).map(|other| other.delayed.clone());
+            let common = delayed.reduce(|left, right| Some(left?.restricted_to(&right?))).flatten();
+            allowed = common.filter(|_| is_starved).unwrap_or_else(|| PieceSet::empty(self.piece_count));
         }
         for other in self.sources.values().filter(is_nearer) {
             allowed.difference_with(&other.available);
@@ -283,6 +294,25 @@ mod tests {
         assert_eq!(picker.filter_pieces(distant_key, all.clone(), 1, true), all.clone().without(&announced));
         picker.remove_overdue_imports(now);
         assert!(picker.filter_pieces(distant_key, all, 1, false).is_full());
+    }
+
+    #[test]
+    fn idle_member_of_a_group_asks_the_host_for_the_pieces_that_all_its_gateways_delay() {
+        let (mut picker, all) = (Picker::new(PIECE_COUNT), PieceSet::full(PIECE_COUNT));
+        picker.add_source(SourceKey::Host, None);
+        picker.is_top_level = Some(false);
+        for id in 1..=4 {
+            assert!(
+                id <= MIN_PEERS_TO_SPARE_HOST
+                    || picker.filter_pieces(SourceKey::Host, all.clone(), 9, false).is_clear()
+            );
+            let (key, mut delayed) = (add_peer(&mut picker, id as u64, 1, PieceSet::empty(PIECE_COUNT)), all.clone());
+            delayed.remove_range(..id);
+            picker.set_delayed_pieces(key, Some(delayed));
+        }
+        assert!(picker.filter_pieces(SourceKey::Host, all.clone(), 9, true).ones().eq(4..PIECE_COUNT));
+        add_peer(&mut picker, 5, 1, PieceSet::empty(PIECE_COUNT));
+        assert!(picker.filter_pieces(SourceKey::Host, all, 9, true).is_clear());
     }
 
     #[test]

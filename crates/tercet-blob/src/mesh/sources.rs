@@ -100,7 +100,7 @@ impl Sources {
 
     /// Adds a peer and returns its key, or renews the reference of a known one.
     pub fn add_peer(&mut self, now: Instant, introduction: Introduction) -> Option<SourceKey> {
-        let Introduction { member_id, node_id, shared_depth, lifetime, source } = introduction;
+        let Introduction { member_id, node_id, shared_depth, lifetime, source, .. } = introduction;
         let (key, lifetime) = (SourceKey::Member { node_id, member_id }, lifetime.min(MAX_LIFETIME));
         let due_at = now + lifetime.mul_f64(rand::rng().random_range(RENEWAL_RANGE));
         let renewal = Some(Renewal {

@@ -56,6 +56,8 @@ struct Group {
 pub(crate) struct Links<S> {
     pub links: Vec<Link<S>>,
     pub is_top_level: bool,
+    /// That of the member whose links these are.
+    pub own_source: Option<S>,
 }
 
 /// A member that another one may fetch from.
@@ -95,7 +97,7 @@ impl<S: Clone> Tracker<S> {
     /// Returns those of `renewed_ids` that are still members, and about `additional_count` others.
     pub fn find_peers(&mut self, now: Instant, id: u64, renewed_ids: &[u64], additional_count: usize) -> Links<S> {
         if !self.members.contains_key(&id) {
-            return Links { links: Vec::new(), is_top_level: true };
+            return Links { links: Vec::new(), is_top_level: true, own_source: None };
         }
         let mut peer_ids = IndexSet::from_iter(renewed_ids.iter().copied());
         if additional_count > 0 {
@@ -201,7 +203,11 @@ impl<S: Clone> Tracker<S> {
         };
         let is_top_level = self.members[&id].location == Location::default()
             || self.groups.get("").is_some_and(|group| group.member_ids.contains(&id));
-        Links { links: peer_ids.into_iter().filter_map(create_link).take(MAX_PEERS).collect(), is_top_level }
+        Links {
+            links: peer_ids.into_iter().filter_map(create_link).take(MAX_PEERS).collect(),
+            is_top_level,
+            own_source: self.members[&id].source.clone(),
+        }
     }
 }
 
@@ -271,7 +277,7 @@ mod tests {
         build_mesh(&mut tracker, &Vec::from_iter((0..60).map(|index| format!("rack{}", index % 3))));
         let now = Instant::now() + PROMOTION_INTERVAL;
         let mut is_promoted = |time, id| {
-            let Links { links, is_top_level } = tracker.find_peers(time, id, &[], 4);
+            let Links { links, is_top_level, .. } = tracker.find_peers(time, id, &[], 4);
             assert!(is_top_level || links.iter().all(|link| link.shared_depth == 1));
             is_top_level
         };

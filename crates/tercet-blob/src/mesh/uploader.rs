@@ -1,7 +1,7 @@
 //! The object through which a node serves its copy of a blob.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +36,7 @@ pub(crate) struct Uploader {
     admission: Arc<Semaphore>,
     /// See [`Offer::import_depth`].
     import_depth: AtomicU8,
+    pub(super) is_slowed_by_disk: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -61,6 +62,7 @@ impl Uploader {
             layout,
             admission: Arc::new(Semaphore::new(if is_host { MAX_HOST_CALLERS } else { MAX_PEERS })),
             import_depth: AtomicU8::new(u8::MAX),
+            is_slowed_by_disk: false.into(),
             state: Mutex::new(State {
                 queue,
                 callers: FxHashMap::default(),
@@ -191,9 +193,15 @@ pub(crate) struct SourceObject {
 
 pub(crate) enum Role {
     /// The blob's host has one source for each fetch.
-    Host { recipient: NodeId },
+    Host { recipient: NodeId, first_request: Once },
     /// The channel passes messages to the fetch, and tells it by closing that no node holds the source.
-    Member { messages: mpsc::Sender<PeerMessage> },
+    Member { host_id: Option<NodeId>, messages: mpsc::Sender<PeerMessage> },
+}
+
+impl Role {
+    pub fn for_host(recipient: NodeId) -> Self {
+        Self::Host { recipient, first_request: Once::new() }
+    }
 }
 
 /// What a peer tells a fetch.
@@ -204,7 +212,7 @@ pub(crate) enum PeerMessage {
 
 impl Drop for SourceObject {
     fn drop(&mut self) {
-        if let Role::Host { recipient } = self.role {
+        if let Role::Host { recipient, .. } = self.role {
             let mut state = self.uploader.state.lock();
             if !state.queue.has_caller(recipient) {
                 state.callers.remove(&recipient);
@@ -216,30 +224,38 @@ impl Drop for SourceObject {
 
 impl Source for SourceObject {
     async fn greet(&self, context: Context, introduction: Introduction) {
-        if let (Role::Member { messages }, true) = (&self.role, introduction.node_id == context.caller()) {
+        if let (Role::Member { messages, .. }, true) = (&self.role, introduction.node_id == context.caller()) {
             _ = messages.try_send(PeerMessage::Greeting(introduction));
         }
     }
 
     async fn announce_import(&self, context: Context, member_id: u64, pieces: Bytes) {
         let pieces = PieceSet::decode(&pieces, self.uploader.layout.piece_count());
-        if let (Role::Member { messages }, Ok(pieces)) = (&self.role, pieces) {
+        if let (Role::Member { messages, .. }, Ok(pieces)) = (&self.role, pieces) {
             _ = messages.try_send(PeerMessage::Import { node_id: context.caller(), member_id, pieces });
         }
     }
 
     async fn request_offer(&self, context: Context, request: OfferRequest) -> Result<Offer, String> {
+        if let Role::Host { first_request, .. } = &self.role {
+            first_request.call_once(|| context.mark_as_transfer());
+        }
+        self.uploader.sender.exclusions.check_reader(context.caller()).map_err(|error| error.to_string())?;
         let reservation = tokio::select! {
             biased;
             result = self.uploader.wait_for_reservation(&context, request) => result?,
             () = context.cancelled() => None,
         };
+        let content = self.uploader.sender.content().map_err(|error| error.to_string())?;
         Ok(Offer {
             id: reservation.as_ref().map(|reservation| reservation.id),
             piece_count: reservation.as_ref().map_or(0, |reservation| reservation.piece_count),
-            available: self.uploader.sender.content().map_err(|error| error.to_string())?.list_served_pieces().encode(),
+            available: content.list_served_pieces().encode(),
             proposed: reservation.and_then(|reservation| Some(reservation.proposed?.encode())),
             import_depth: self.uploader.import_depth.load(Relaxed),
+            delayed: content
+                .list_delayed_pieces(self.uploader.is_slowed_by_disk.load(Relaxed))
+                .map(|pieces| pieces.encode()),
         })
     }
 
@@ -251,8 +267,12 @@ impl Source for SourceObject {
         offer_id: Option<u64>,
     ) -> Result<ByteStream, String> {
         let pieces = PieceSet::decode(&pieces, self.uploader.layout.piece_count())?;
-        let stream =
-            self.uploader.sender.clone().create_stream(&pieces, start_offset).map_err(|error| error.to_string())?;
+        let stream = self
+            .uploader
+            .sender
+            .clone()
+            .create_stream(context.caller(), &pieces, start_offset)
+            .map_err(|error| error.to_string())?;
         self.uploader.update(|state, now| {
             state.record_activity(now, context.caller());
             offer_id.inspect(|&id| state.queue.record_read(context.caller(), id, &pieces));
@@ -262,5 +282,11 @@ impl Source for SourceObject {
 
     async fn end_offer(&self, context: Context, offer: EndedOffer) {
         self.uploader.update(|state, now| state.end_offer(now, context.caller(), offer));
+    }
+
+    async fn exclude_reader(&self, context: Context, reader: NodeId, duration: Duration) {
+        if matches!(self.role, Role::Member { host_id, .. } if host_id == Some(context.caller())) {
+            self.uploader.sender.exclusions.insert(reader, duration);
+        }
     }
 }

@@ -52,6 +52,60 @@ async fn revocation_ends_access_to_the_host_at_once_and_to_peers_within_one_life
 }
 
 #[tokio::test]
+async fn revocation_reaches_a_peer_before_it_is_confirmed_although_the_holder_has_left() -> Result<()> {
+    for has_separate_giver in [false, true] {
+        let (host, seed, giver, holder) = tokio::try_join!(start_node(), start_node(), start_node(), start_node())?;
+        let blob = host.host_bytes(create_content(0, 64 * MIB)).await?;
+        fetch_gift(&blob, &seed).await?;
+        let (revocable, revoker) =
+            if has_separate_giver { give_blob(&blob, &giver).await? } else { blob.clone() }.revocable();
+        let source =
+            join_blob(&give_blob(&revocable, &holder).await?, None).await?.peers.introductions.remove(0).source;
+        let read_all = async || source.read(vec![0xff; 64].into(), 0, None).await?.map_err(|message| anyhow!(message));
+        // Only the host can exclude a reader.
+        source.exclude_reader(holder.node().id(), TEST_TIMEOUT).await?;
+        let mut stream = read_all().await?;
+        stream.chunk().await?;
+
+        revoker.revoke().await?;
+        assert!(read_all().await.is_err(), "has_separate_giver={has_separate_giver}");
+        assert!(tokio::io::copy_buf(&mut stream, &mut tokio::io::sink()).await.is_err());
+        let other_holder = give_blob(&blob, &giver).await?;
+        let source = join_blob(&other_holder, None).await?.peers.introductions.remove(0).source;
+        source.read(vec![0xff; 64].into(), 0, None).await?.map_err(|message| anyhow!(message))?.chunk().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn revocation_ends_access_to_later_recipients_that_have_greeted_the_holder() -> Result<()> {
+    let (host, holder, sources) = (start_node().await?, start_node().await?, Arc::<Mutex<Vec<SourceRef>>>::default());
+    let blob = host.host_bytes(create_content(0, MIB)).await?;
+    let (revocable, revoker) = blob.revocable();
+    let source = SourceRef::new(holder.node(), SilentSource(sources.clone()));
+    let _joined = join_blob(&give_blob(&revocable, &holder).await?, Some(source)).await?;
+    let located = || anyhow::Ok(BlobConfig { location: "rack".parse()?, ..BlobConfig::default() });
+    // With a location, a fetch reads nothing before the host has introduced its peers.
+    let recipients =
+        [Blobs::new(&tercet::Node::builder().start().await?, located()?), start_node_with(located()?).await?];
+    for recipient in &recipients {
+        fetch_gift(&blob, recipient).await?;
+    }
+    wait_until(|| {
+        sources.lock().last().and_then(Remote::object_id).map(|id| id.host()) == Some(recipients[1].node().id())
+    })
+    .await?;
+    let sources = sources.lock().clone();
+    read_first_piece(&sources[sources.len() - 1]).await?;
+
+    revoker.revoke().await?;
+    for source in &sources {
+        assert!(read_first_piece(source).await.is_err());
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn revocation_fails_a_running_fetch() -> Result<()> {
     let (recipient, directory) = (start_node().await?, tempfile::tempdir()?);
     let (blob, _gate) = GatedStorage::host(&start_node().await?, &create_content(0, 4 * MIB), 2 * MIB).await?;
@@ -129,12 +183,16 @@ struct HashOnlyBlob {
     sources: Arc<Mutex<Vec<SourceRef>>>,
 }
 
-struct SilentSource;
+/// Keeps the sources of the recipients that greet it.
+#[derive(Default)]
+struct SilentSource(Arc<Mutex<Vec<SourceRef>>>);
 
 impl Source for SilentSource {
     async fn announce_import(&self, _: tercet::Context, _: u64, _: Bytes) {}
 
-    async fn greet(&self, _: tercet::Context, _: Introduction) {}
+    async fn greet(&self, _: tercet::Context, introduction: Introduction) {
+        self.0.lock().push(introduction.source);
+    }
 
     async fn request_offer(&self, _: tercet::Context, _: OfferRequest) -> Result<Offer, String> {
         std::future::pending().await
@@ -145,6 +203,8 @@ impl Source for SilentSource {
     }
 
     async fn end_offer(&self, _: tercet::Context, _: EndedOffer) {}
+
+    async fn exclude_reader(&self, _: tercet::Context, _: tercet::NodeId, _: Duration) {}
 }
 
 impl Blob for HashOnlyBlob {
@@ -153,7 +213,7 @@ impl Blob for HashOnlyBlob {
     }
 
     async fn open_blob(&self, context: tercet::Context) -> OpenedBlob {
-        let source = Some(SourceRef::new(context.node(), SilentSource));
+        let source = Some(SourceRef::new(context.node(), SilentSource::default()));
         OpenedBlob { description: self.description, content: None, source }
     }
 

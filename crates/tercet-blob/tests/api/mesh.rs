@@ -84,6 +84,25 @@ async fn fetch_outlives_its_host_while_peers_deliver() -> Result<()> {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the fetch has failed beside a healthy peer")]
+async fn fetch_outlives_its_host_for_longer_than_the_lifetime_of_its_sources() {
+    let fetch_from_peer = async {
+        let config = BlobConfig { source_lifetime: Duration::from_secs(2), ..BlobConfig::default() };
+        let (host, recipient, content) =
+            (start_node_with(config).await?, start_node().await?, create_content(0, 4 * MIB));
+        let (blob, gate) = GatedStorage::host(&host, &content, 2 * content.len()).await?;
+        let _seeds =
+            start_seeds(&blob, 1, BlobConfig { max_upload_rate: Some(300_000), ..BlobConfig::default() }).await?;
+        gate.close();
+        let fetch = tokio::spawn(recipient.fetch(&give_blob(&blob, &recipient).await?).to_bytes());
+        wait_until(|| recipient.statistics().received_bytes > 0).await?;
+        host.node().shutdown_within(Duration::ZERO).await;
+        anyhow::Ok(fetch.await?)
+    };
+    fetch_from_peer.await.unwrap().expect("the fetch has failed beside a healthy peer");
+}
+
+#[tokio::test]
 async fn upload_limit_holds_while_sources_are_renewed() -> Result<()> {
     let host = start_node_with(BlobConfig { source_lifetime: Duration::from_secs(4), ..BlobConfig::default() }).await?;
     let content = create_content(0, 12 * MIB);
@@ -107,6 +126,30 @@ async fn more_recipients_than_the_host_admits_succeed_without_uploading() -> Res
     Ok(())
 }
 
+#[tokio::test]
+async fn silent_peer_does_not_delay_the_shutdown_of_a_recipient_that_has_stopped_serving() -> Result<()> {
+    let (host, recipient) = (
+        start_node().await?,
+        start_node_with(BlobConfig { location: "rack".parse()?, ..BlobConfig::default() }).await?,
+    );
+    let blob = host.host_bytes(create_content(0, 8 * MIB)).await?;
+    // Its runtime stops without closing its sockets.
+    let (peer_blob, (joined_sender, joined), (_end_sender, end)) =
+        (blob.clone(), tokio::sync::oneshot::channel(), std::sync::mpsc::channel::<()>());
+    std::thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let _peer = runtime.block_on(join_importer(&peer_blob, "rack", 0))?;
+        _ = joined_sender.send(());
+        _ = end.recv();
+        anyhow::Ok(())
+    });
+    joined.await?;
+    fetch_gift(&blob, &recipient).await?;
+    recipient.stop_serving();
+    assert!(recipient.node().shutdown_within(Duration::from_secs(10)).await.is_clean());
+    Ok(())
+}
+
 /// Has no piece, and keeps announcing the import of every piece to the peers that greet it.
 struct FalseImporter {
     member_id: Arc<AtomicU64>,
@@ -125,7 +168,7 @@ impl Source for FalseImporter {
     async fn request_offer(&self, _: Context, _: OfferRequest) -> Result<Offer, String> {
         tokio::time::sleep(Duration::from_millis(200)).await;
         let available = vec![0; self.all_pieces.len()].into();
-        Ok(Offer { id: None, piece_count: 0, available, proposed: None, import_depth: 0 })
+        Ok(Offer { id: None, piece_count: 0, available, proposed: None, import_depth: 0, delayed: None })
     }
 
     async fn read(&self, _: Context, _: Bytes, _: u64, _: Option<u64>) -> Result<ByteStream, String> {
@@ -133,6 +176,8 @@ impl Source for FalseImporter {
     }
 
     async fn end_offer(&self, _: Context, _: EndedOffer) {}
+
+    async fn exclude_reader(&self, _: Context, _: tercet::NodeId, _: Duration) {}
 }
 
 /// Adds a `FalseImporter` to a blob of 64 pieces. It is a member until the result is dropped.

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::future::try_join_all;
 use tercet::{CallError, Config, Node, Remote, UnknownReason};
+use tercet_blob::protocol::{OfferRequest, SourceRef};
 use tercet_blob::{BlobConfig, BlobError, BlobRef, Blobs, Storage};
 
 use crate::support::*;
@@ -80,6 +82,46 @@ async fn wait_for_the_stream_of_a_small_upload_restarts_the_timeout_of_its_call(
     let call = store.put(blob);
     tokio::time::sleep(CALL_TIMEOUT * 3 / 2).await;
     drop(gate);
+    assert!(call.await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn shutdown_of_an_uploader_waits_for_its_upload() -> Result<()> {
+    let client = Blobs::new(&Node::builder().start().await?, BlobConfig::default());
+    let server = start_node().await?;
+    let uri = server.node().publish("store", &StoreRef::new(server.node(), server.clone()))?;
+    let (blob, gate) = GatedStorage::host(&client, &create_content(0, 16 * MIB), MIB).await?;
+    let call = client.node().connect::<StoreRef>(&uri).await?.put(blob);
+    wait_until(|| server.statistics().received_bytes > 0).await?;
+    let open_gate = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        drop(gate)
+    };
+    assert!(tokio::join!(biased; client.node().shutdown_within(TEST_TIMEOUT), open_gate, call).2?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn wait_for_the_admission_of_a_host_restarts_the_timeout_of_the_call() -> Result<()> {
+    let ((client, store), host) = (connect_to_store(Config::default()).await?, start_node().await?);
+    let blob = host.host_bytes(create_content(0, MIB)).await?;
+    let mut sources = Vec::new();
+    for _ in 0..24 {
+        sources.extend(give_blob(&blob, &start_node().await?).await?.open_blob().await?.source);
+    }
+    // Each stays admitted for as long as it reads.
+    let read_pieces = async |source: &SourceRef| {
+        source.request_offer(OfferRequest { missing: vec![1].into(), is_import: false, ended_offer: None }).await?.ok();
+        anyhow::Ok(source.read(vec![0].into(), 0, None).await?.ok())
+    };
+    try_join_all(sources.iter().map(read_pieces)).await?;
+    let call = store.put(give_blob(&blob, &client).await?);
+    let start = std::time::Instant::now();
+    while start.elapsed() < CALL_TIMEOUT * 3 / 2 {
+        try_join_all(sources.iter().map(read_pieces)).await?;
+    }
+    drop(sources);
     assert!(call.await?);
     Ok(())
 }

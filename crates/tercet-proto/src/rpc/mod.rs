@@ -44,6 +44,7 @@ mod number_set;
 mod partition;
 mod persistence;
 mod prerequisite;
+mod revocation_watch;
 mod rights;
 mod session;
 mod signer;
@@ -70,5 +71,6 @@ pub use self::persistence::{
     set_file_identity,
 };
 pub use self::prerequisite::Prerequisite;
+pub use self::revocation_watch::{RevocationScope, RevocationWatch};
 pub use self::tables::PartitionMessage;
 pub use crate::stream::StreamId;

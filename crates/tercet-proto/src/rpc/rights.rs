@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, Weak};
 use super::classes::{StoredClasses, create_error};
 use super::ids::{ExportAddress, SessionAddress};
 use super::lock::lock;
+use super::revocation_watch::{RevocationScope, RevocationWatch, Watches};
 use crate::identity::Incarnation;
 use crate::small_map::SmallMap;
 use crate::traffic_class::ClassTag;
@@ -95,6 +96,10 @@ impl Rights {
         self.groups().iter().any(|group| lock(&group.members).is_none())
     }
 
+    pub fn find_revocation_scope(&self) -> Option<RevocationScope> {
+        (!self.groups().is_empty()).then(|| RevocationScope(self.groups().to_vec()))
+    }
+
     pub fn add_group(&mut self, group: Arc<RevocationGroup>) {
         if !self.groups().iter().any(|other| Arc::ptr_eq(other, &group)) {
             Arc::make_mut(self.restrictions.get_or_insert_default()).groups.push(group);
@@ -139,6 +144,8 @@ pub(super) type GroupMembers = SmallMap<ExportAddress, ()>;
 /// An export joins before it starts a call, so a revocation either finds it or makes it fail to join.
 pub(super) struct RevocationGroup {
     members: Mutex<Option<GroupMembers>>,
+    /// Changes only under the lock of `members`.
+    watches: Mutex<Option<Box<Watches>>>,
     /// Present if the revoker works at later incarnations too.
     name: Option<Box<RevokerName>>,
 }
@@ -147,15 +154,31 @@ impl RevocationGroup {
     /// Returns the group of a table's `entry`, after replacing one that is unused.
     pub fn open(entry: &mut Weak<Self>, name: Option<RevokerName>) -> Arc<Self> {
         entry.upgrade().unwrap_or_else(|| {
-            let group = Arc::new(Self { members: Mutex::new(Some(GroupMembers::default())), name: name.map(Box::new) });
+            let group = Arc::new(Self {
+                members: Mutex::new(Some(GroupMembers::default())),
+                watches: Mutex::default(),
+                name: name.map(Box::new),
+            });
             *entry = Arc::downgrade(&group);
             group
         })
     }
 
-    /// Returns the members, and admits no further ones.
-    pub fn revoke(&self) -> GroupMembers {
-        lock(&self.members).take().unwrap_or_default()
+    /// Returns a group that has been revoked.
+    pub fn create_revoked() -> Arc<Self> {
+        Arc::new(Self { members: Mutex::new(None), watches: Mutex::default(), name: None })
+    }
+
+    /// Returns the members, and admits no further ones. The watches delay the confirmation of `revocation`.
+    pub fn revoke(&self, revocation: &Arc<Revocation>) -> GroupMembers {
+        let mut members = lock(&self.members);
+        lock(&self.watches).take().into_iter().for_each(|watches| watches.deliver(revocation));
+        members.take().unwrap_or_default()
+    }
+
+    /// Returns false once it has been revoked.
+    pub fn add_watch(&self, watch: &Arc<RevocationWatch>) -> bool {
+        lock(&self.members).as_ref().inspect(|_| lock(&self.watches).get_or_insert_default().insert(watch)).is_some()
     }
 }
 

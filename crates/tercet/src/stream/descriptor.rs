@@ -70,6 +70,15 @@ impl OpenFile {
         Self::open(demand, || open_for_reading(path.clone())).await
     }
 
+    /// Like [`Self::open_path`], but returns `None` if the peer will close none of its files before it has this one.
+    pub(super) async fn open_unless_deadlocked(
+        demand: Demand,
+        path: Arc<Path>,
+    ) -> io::Result<Option<(Self, Metadata)>> {
+        let Some(permit) = Budget::get().acquire_unless_deadlocked(demand).await else { return Ok(None) };
+        Self::open_with_permit(permit, || open_for_reading(path.clone())).await.map(Some)
+    }
+
     /// Opens `path` for one read. The result must then be dropped, unless it [is spare](Self::is_spare).
     pub(super) async fn reopen_path(demand: Demand, path: Arc<Path>) -> io::Result<(Self, Metadata)> {
         Self::open_with_permit(Budget::get().acquire_for_read(demand).await, || open_for_reading(path.clone())).await

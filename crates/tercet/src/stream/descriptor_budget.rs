@@ -8,12 +8,15 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tercet_proto::RacyLazy;
+use tokio::sync::watch;
 
-use super::peer_semaphore::{Demand, PeerSemaphore, Permit};
+use super::peer_semaphore::{Demand, Peer, PeerSemaphore, Permit};
 use crate::process_local::ProcessLocal;
 
 /// A peer that waits and has closed no file for this long may be awaiting all its results before it reads any.
 const STALL_INTERVAL: Duration = Duration::from_millis(250);
+/// After this many of those intervals without a loan, its further files are closed between reads.
+const DEADLOCK_INTERVAL_COUNT: u32 = 20;
 /// Loans leave the limit divided by this to connections, other peers and the application.
 const RESERVE_DIVISOR: usize = 8;
 /// The limit divided by this can be open for single reads.
@@ -30,6 +33,7 @@ pub(super) struct Budget {
     /// The files that are open under a permit, and so will be closed.
     pub open_count: AtomicUsize,
     has_lender_thread: Mutex<bool>,
+    deadlocked_peers: watch::Sender<Vec<Peer>>,
 }
 
 impl Budget {
@@ -45,6 +49,17 @@ impl Budget {
         }
         self.start_lender_thread();
         acquisition.await
+    }
+
+    /// Like [`Self::acquire`], but returns `None` once the peer seems to wait for this file before it closes any other.
+    pub(super) async fn acquire_unless_deadlocked(&'static self, demand: Demand) -> Option<Permit> {
+        let wait_for_deadlock =
+            async { self.deadlocked_peers.subscribe().wait_for(|peers| peers.contains(&demand.peer)).await.is_ok() };
+        tokio::select! {
+            biased;
+            permit = self.acquire(demand) => Some(permit),
+            true = wait_for_deadlock => None,
+        }
     }
 
     /// Waits only for other single reads.
@@ -70,8 +85,10 @@ impl Budget {
         let lend_descriptors = || loop {
             std::thread::sleep(STALL_INTERVAL);
             self.streams.lend_to_stalled_peer(count_unused_descriptors);
+            let peers = self.streams.list_stalled_peers(DEADLOCK_INTERVAL_COUNT);
+            self.deadlocked_peers.send_if_modified(|earlier| std::mem::replace(earlier, peers) != *earlier);
             let mut has_thread = self.has_lender_thread.lock();
-            *has_thread = self.streams.has_waiters();
+            *has_thread = self.streams.has_waiters() || !self.deadlocked_peers.borrow().is_empty();
             if !*has_thread {
                 return;
             }

@@ -42,7 +42,7 @@ pub(crate) struct FileReader {
 #[derive(Clone)]
 enum FileHandle {
     Open(Arc<OpenFile>),
-    /// An immutable file is opened for each read while descriptors are scarce.
+    /// The file is opened for each read while descriptors are scarce.
     Closed(Arc<ClosedFile>),
 }
 
@@ -104,19 +104,21 @@ impl FileReader {
         }
     }
 
-    /// Closes an immutable file if descriptors are scarce. It is opened again at `path`, with a permit for `demand`.
+    /// Closes a regular file if descriptors are scarce. It is opened again at `path`, with a permit for `demand`.
     ///
-    /// It stays open if its file system cannot distinguish it from a later file with its inode number.
-    pub(super) fn with_path(mut self, path: Arc<Path>, metadata: &Metadata, demand: Option<Demand>) -> Self {
-        if let (FileHandle::Open(file), None, Some(demand)) = (&self.handle, &self.check, demand)
-            && !file.is_spare()
-            && let Ok(id) = FileId::read(file)
-            && id.generation().is_some()
-        {
-            let identity = (OpenFileId::new(metadata), id);
-            self.handle = FileHandle::Closed(Arc::new(ClosedFile { path, identity, demand }));
+    /// Returns false if it must stay open, as it does if nothing distinguishes it from a later file with its inode number.
+    pub(super) fn release_descriptor(&mut self, path: Arc<Path>, metadata: &Metadata, demand: Demand) -> bool {
+        let FileHandle::Open(file) = &self.handle else { return true };
+        if file.is_spare() {
+            return true;
         }
-        self
+        let Some(id) = self.offset.and_then(|_| FileId::read(file).ok()).filter(|id| id.generation().is_some()) else {
+            return false;
+        };
+        self.handle =
+            FileHandle::Closed(Arc::new(ClosedFile { path, identity: (OpenFileId::new(metadata), id), demand }));
+        self.moves_position = false;
+        true
     }
 
     /// Whether it holds a descriptor that is outside every peer's share.
@@ -165,12 +167,24 @@ impl FileReader {
 
     /// Fails if the file has changed other than by an append. The length of an unchanged file can be false.
     fn poll_end(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if let (Some(check), FileHandle::Open(file)) = (self.check.take(), &self.handle)
-            && let metadata = file.metadata()?
-            && check.is_required(&metadata)
-            && !check.try_verify_file(file, &metadata)
-        {
-            self.end_check = Some(Box::pin(check.verify_file(file.clone())));
+        match (self.check.take(), &self.handle) {
+            (Some(check), FileHandle::Open(file)) => {
+                let metadata = file.metadata()?;
+                if check.is_required(&metadata) && !check.try_verify_file(file, &metadata) {
+                    self.end_check = Some(Box::pin(check.verify_file(file.clone())));
+                }
+            }
+            (Some(check), FileHandle::Closed(closed)) => {
+                let closed = closed.clone();
+                // The task releases its permit also if the stream is not polled again.
+                let verify_file = async move {
+                    let file = closed.open().await?;
+                    if check.is_required(&file.metadata()?) { check.verify_file(file.into()).await } else { Ok(()) }
+                };
+                let mut task = scopeguard::guard(tokio::spawn(verify_file), |task| task.abort());
+                self.end_check = Some(Box::pin(async move { (&mut *task).await? }));
+            }
+            (None, _) => {}
         }
         self.end_check.as_mut().map_or(Poll::Ready(Ok(())), |end_check| end_check.as_mut().poll(context))
     }
@@ -237,7 +251,7 @@ impl FileHandle {
     async fn read_at(self, mut buffer: ReadBuffer, offset: Option<u64>) -> io::Result<(Self, ReadBuffer, usize)> {
         let file = match &self {
             Self::Open(file) => file.clone(),
-            Self::Closed(file) => file.open().await.map_err(|error| add_path(error, &file.path))?.into(),
+            Self::Closed(file) => file.open().await?.into(),
         };
         let read_file = move || {
             let length = rustix::io::retry_on_intr(|| match offset {
@@ -256,11 +270,14 @@ impl FileHandle {
 
 impl ClosedFile {
     async fn open(&self) -> io::Result<OpenFile> {
-        let (file, metadata) = OpenFile::reopen_path(self.demand, self.path.clone()).await?;
-        match (OpenFileId::new(&metadata), FileId::read(&file)?) == self.identity {
-            true => Ok(file),
-            false => Err(io::Error::other("the file was declared immutable, but was replaced during its stream")),
-        }
+        let open_file = async {
+            let (file, metadata) = OpenFile::reopen_path(self.demand, self.path.clone()).await?;
+            match (OpenFileId::new(&metadata), FileId::read(&file)?) == self.identity {
+                true => Ok(file),
+                false => Err(io::Error::other("the file was replaced while its stream had no descriptor")),
+            }
+        };
+        open_file.await.map_err(|error| add_path(error, &self.path))
     }
 }
 

@@ -6,6 +6,7 @@ use std::ops::{Bound, RangeBounds};
 use std::path::Path;
 use std::sync::Arc;
 
+use super::blocking::run_job;
 use super::caller::Caller;
 use super::descriptor::OpenFile;
 use super::file::{FileReader, add_path};
@@ -86,15 +87,34 @@ impl FileOptions {
         // Outside a handler, only a file that can be closed again waits, since the program may need all at once.
         let local_demand = self.is_immutable.then_some(Demand { peer: None, request: None, count: 1 });
         let demand = caller.map(|caller| caller.create_demand(1)).or(local_demand);
-        let create_stream = async {
-            let (file, metadata) = OpenFile::open_path(demand, path.clone()).await?;
-            let reader = match self == Self::default() {
-                true => FileReader::new(file, Some(metadata)),
-                false => self.create_reader(file, &metadata)?.with_path(path.clone(), &metadata, demand),
-            };
-            Ok(create_stream(reader))
+        self.open_reader(demand, path.clone()).await.map(create_stream).map_err(|error| add_path(error, &path))
+    }
+
+    async fn open_reader(self, demand: Option<Demand>, path: Arc<Path>) -> io::Result<FileReader> {
+        let create_reader = |file, metadata: &Metadata| match self == Self::default() {
+            true => Ok(FileReader::new(file, Some(metadata.clone()))),
+            false => self.create_reader(file, metadata),
         };
-        create_stream.await.map_err(|error| add_path(error, &path))
+        if let Some(demand) = demand {
+            if let Some((file, metadata)) = OpenFile::open_unless_deadlocked(demand, path.clone()).await? {
+                let mut reader = create_reader(file, &metadata)?;
+                if self.is_immutable {
+                    reader.release_descriptor(path, &metadata, demand);
+                }
+                return Ok(reader);
+            }
+            // A stream that a rename can fail is better than a call that is certain to time out.
+            let metadata_path = path.clone();
+            if run_job(move |_| metadata_path.metadata()).await?.is_file() {
+                let (file, metadata) = OpenFile::reopen_path(demand, path.clone()).await?;
+                let mut reader = create_reader(file, &metadata)?;
+                if reader.release_descriptor(path.clone(), &metadata, demand) {
+                    return Ok(reader);
+                }
+            }
+        }
+        let (file, metadata) = OpenFile::open_path(demand, path).await?;
+        create_reader(file, &metadata)
     }
 
     fn create_reader(self, file: OpenFile, metadata: &Metadata) -> io::Result<FileReader> {

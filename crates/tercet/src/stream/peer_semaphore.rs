@@ -12,7 +12,7 @@ use crate::NodeId;
 const SHARE_FACTOR: usize = 2;
 
 /// `None` stands for the local program.
-type Peer = Option<NodeId>;
+pub(super) type Peer = Option<NodeId>;
 /// Tells the calls of one peer apart.
 type RequestKey = u64;
 
@@ -55,6 +55,8 @@ struct Account {
     credit: usize,
     /// Whether it has released a permit since the latest search for a stalled peer.
     has_released: bool,
+    /// The searches that have found it stalled since its latest release.
+    stall_count: u32,
     held_counts_by_request: FxHashMap<RequestKey, usize>,
     /// The one call that may exceed the share. Calls that each hold a permit and need another would otherwise deadlock.
     exempt_request: Option<RequestKey>,
@@ -112,7 +114,18 @@ impl PeerSemaphore {
             }
             state.grant_permits(peer);
         }
-        state.accounts.values_mut().for_each(|account| account.has_released = false);
+        for account in state.accounts.values_mut() {
+            (account.stall_count, account.has_released) =
+                (account.stall_count + u32::from(account.is_stalled()), false);
+        }
+    }
+
+    /// Returns the peers that `min_count` calls of `lend_to_stalled_peer` have left stalled since their latest release.
+    pub(super) fn list_stalled_peers(&self, min_count: u32) -> Vec<Peer> {
+        let state = self.0.lock();
+        let accounts =
+            state.accounts.iter().filter(|(_, account)| account.is_stalled() && account.stall_count >= min_count);
+        accounts.map(|(peer, _)| *peer).collect()
     }
 }
 
@@ -228,7 +241,7 @@ impl Account {
     fn release(&mut self, demand: Demand) -> usize {
         let repaid_count = demand.count.min(self.borrowed_count);
         (self.held_count, self.borrowed_count) = (self.held_count - demand.count, self.borrowed_count - repaid_count);
-        self.has_released = true;
+        (self.has_released, self.stall_count) = (true, 0);
         demand.request.inspect(|&request| self.release_from_request(request, demand.count));
         demand.count - repaid_count
     }

@@ -305,6 +305,32 @@ async fn stream_of_a_cloned_file_continues_where_the_previous_one_ended() -> Res
     Ok(())
 }
 
+/// The library sees the same calls as in the test above, in which the second stream must be empty.
+#[tokio::test]
+#[should_panic(expected = "the stream lacks the file's first bytes")]
+async fn stream_of_a_clone_starts_at_its_rewind_although_another_stream_reads_meanwhile() {
+    let mut file = tempfile::tempfile().unwrap();
+    file.write_all(b"content").and_then(|()| file.rewind()).unwrap();
+    let first_stream = ByteStream::from_file(file.try_clone().unwrap());
+    file.rewind().unwrap();
+    read_to_end(first_stream).await.unwrap();
+    let result = read_to_end(ByteStream::from_file(file)).await;
+    assert!(result.is_err() || result.is_ok_and(|data| data == "content"), "the stream lacks the file's first bytes");
+}
+
+#[tokio::test]
+async fn prepared_save_changes_its_path_only_at_its_commit() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("artifact");
+    fs::write(&path, "earlier")?;
+    drop(create_stream().prepare_save(&path).await?);
+    assert_eq!(directory.path().read_dir()?.count(), 1);
+    let prepared = create_stream().prepare_save(&path).await?;
+    assert_eq!(fs::read_to_string(&path)?, "earlier");
+    assert_eq!((prepared.commit()?, fs::read_to_string(&path)?), (3, "new".into()));
+    Ok(())
+}
+
 /// An append changes the modification time before the length.
 #[tokio::test]
 async fn append_that_is_under_way_fails_no_stream() -> Result<()> {

@@ -9,13 +9,22 @@ use crate::rpc::frame::ImportFrame;
 use crate::rpc::holder::operations::gifts;
 use crate::rpc::ids::Position;
 use crate::rpc::partition::{Partition, giving};
+use crate::rpc::rights::RevocationGroup;
 use crate::rpc::session::{ActiveSession, Export};
+use crate::rpc::{RevocationScope, RevocationWatch};
 use crate::*;
 
 /// The operations on one incoming call whose handler may start or has started.
 pub struct RequestHandle<'a> {
     pub(super) partition: &'a mut Partition,
     pub(super) id: RequestId,
+}
+
+impl super::Endpoint {
+    /// Lets the revocations that `watch` has delayed be confirmed, and delays no further ones.
+    pub fn close_revocation_watch(&mut self, watch: &RevocationWatch) {
+        watch.close().into_iter().for_each(|revocation| self.0.tables.outbox.acknowledge_revocation(revocation));
+    }
 }
 
 impl RequestHandle<'_> {
@@ -50,6 +59,17 @@ impl RequestHandle<'_> {
     /// Tells the caller that its detached call has waited for the CPU for `delay`, so that it makes fewer. The call still runs.
     pub fn report_overload(&mut self, delay: Duration) {
         self.partition.update_context(self.id.session, |context| context.send(&ImportFrame::Overloaded(delay)));
+    }
+
+    /// Returns the revokers of the call's reference, if it has any. A reference that no longer exists counts as revoked.
+    pub fn find_revocation_scope(&mut self) -> Option<RevocationScope> {
+        let scope = self.update_export(|export, _| export.rights.find_revocation_scope());
+        scope.unwrap_or_else(|| Some(RevocationScope(vec![RevocationGroup::create_revoked()])))
+    }
+
+    /// Lets a shutdown, which refuses new work, accept further calls on this call's reference until it ends.
+    pub fn mark_as_transfer(&mut self) {
+        self.update_export(|export, _| export.is_transfer = true);
     }
 
     /// Restarts the call's timeout, unless that is a fixed deadline.

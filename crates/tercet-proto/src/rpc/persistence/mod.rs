@@ -174,7 +174,7 @@ impl StoredState {
     pub(super) fn record_revocation(&self, now: Time, revoker: RevokerName, waiter: &Arc<Revocation>) -> GroupMembers {
         let mut log = lock(&self.log);
         let group = log.groups.remove(&revoker).and_then(|group| group.upgrade());
-        let members = group.map(|group| group.revoke()).unwrap_or_default();
+        let members = group.map(|group| group.revoke(waiter)).unwrap_or_default();
         self.append_record(&mut log, now, |entry| Record::Revocation { revoker, entry });
         match log.waiters.len() < self.max_entry_count.max(MIN_WAITER_LIMIT) {
             true => log.waiters.push(waiter.clone()),

@@ -80,6 +80,8 @@ pub(in crate::rpc) struct Export {
     pub timer: Timer,
     pub is_listed_as_ready: bool,
     pub is_abandoned: bool,
+    /// Its calls continue a transfer, so a shutdown accepts them.
+    pub is_transfer: bool,
 }
 
 /// What an export has asked for, until the `Confirm` or `Refuse` that answers it.

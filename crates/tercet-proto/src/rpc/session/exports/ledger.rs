@@ -158,7 +158,8 @@ impl Ledger {
             }
         }
         let group = records.groups.remove(&revoker).and_then(|group| group.upgrade());
-        let (revocation, members) = (Revocation::new(context.address(), revoker), group.map(|group| group.revoke()));
+        let revocation = Revocation::new(context.address(), revoker);
+        let members = group.map(|group| group.revoke(&revocation));
         if let Some(restored_members) = log_revocation(context, &revocation).filter(|members| !members.is_empty()) {
             records.pending_revocations.push_front((revocation.clone(), restored_members));
         }
