@@ -69,7 +69,7 @@ impl RequestHandle<'_> {
 
     /// Lets a shutdown, which refuses new work, accept further calls on this call's reference until it ends.
     pub fn mark_as_transfer(&mut self) {
-        self.update_export(|export, _| export.is_transfer = true);
+        self.update_export(|export, _| export.mark_as_transfer());
     }
 
     /// Restarts the call's timeout, unless that is a fixed deadline.

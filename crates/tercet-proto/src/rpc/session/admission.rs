@@ -73,8 +73,7 @@ pub(super) fn receive_call(context: &mut Context, table: &mut Exports, frame: &m
 #[inline]
 fn check_call(context: &mut Context, export: &Export, usage: Usage, frame: &CallFrame) -> Result<usize, RejectReason> {
     let (CallFrame { method, metadata, message, prerequisites, .. }, config) = (frame, context.config());
-    let is_stopping = (context.tables.phase >= Phase::ShuttingDown
-        && !(export.is_transfer && context.tables.phase == Phase::ShuttingDown && !context.is_draining_for_restart()))
+    let is_stopping = (context.tables.phase >= Phase::ShuttingDown && !export.continues_transfer(context))
         || (context.is_draining_for_restart() && context.tables.restart.get_suspension().is_some());
     if is_stopping && !context.is_loopback() && !export.serves_during_drain() {
         return Err(RejectReason::ShuttingDown);

@@ -80,8 +80,6 @@ pub(in crate::rpc) struct Export {
     pub timer: Timer,
     pub is_listed_as_ready: bool,
     pub is_abandoned: bool,
-    /// Its calls continue a transfer, so a shutdown accepts them.
-    pub is_transfer: bool,
 }
 
 /// What an export has asked for, until the `Confirm` or `Refuse` that answers it.
@@ -103,10 +101,13 @@ struct Waits {
     class_loans: Vec<class::ClassLoan>,
     /// The heaviest class of those loans.
     borrowed_class: Option<ClassId>,
+    /// The calls continue a transfer, so a shutdown accepts them.
+    is_transfer: bool,
 }
 
 impl Empty for Waits {
-    const EMPTY: &'static Self = &Self { revocations: Vec::new(), class_loans: Vec::new(), borrowed_class: None };
+    const EMPTY: &'static Self =
+        &Self { revocations: Vec::new(), class_loans: Vec::new(), borrowed_class: None, is_transfer: false };
 }
 
 #[derive(SmartDefault)]
@@ -196,6 +197,15 @@ impl Export {
 
     pub fn accepts_calls(&self) -> bool {
         self.release.is_none() && self.error().is_none() && self.truncation.is_none()
+    }
+
+    pub fn mark_as_transfer(&mut self) {
+        self.waits.is_transfer = true;
+    }
+
+    /// Whether a shutdown that is no restart waits for its further calls.
+    pub fn continues_transfer(&self, context: &Context) -> bool {
+        self.waits.is_transfer && context.tables.phase == Phase::ShuttingDown && !context.is_draining_for_restart()
     }
 
     pub fn serves_during_drain(&self) -> bool {
