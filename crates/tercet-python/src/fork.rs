@@ -17,7 +17,7 @@ use crate::operation::{Awaiter, Waiter};
 /// The number of forks between the first process and this one.
 static GENERATION: AtomicU32 = AtomicU32::new(0);
 
-/// The inode of the latest socket that a node has opened with each descriptor, or 0. It may be closed by now.
+/// The inode and device of the latest socket or lock that a node has opened with each descriptor, or 0. It may be closed by now.
 ///
 /// Segment `i` has `2^i` entries, from descriptor `2^i - 1` on. There is no lock: a fork would have to hold it across
 /// the hooks of other modules, which can release the GIL.
@@ -117,11 +117,11 @@ pub fn record_socket(socket: BorrowedFd<'_>) {
         let segment_length = 1 << number.ilog2();
         let create_segment = || Box::new((0..segment_length).map(|_| AtomicU64::new(0)).collect());
         let segment = SOCKETS[number.ilog2() as usize].get_or_init(create_segment);
-        segment[number - segment_length].store(status.st_ino, Ordering::Relaxed);
+        segment[number - segment_length].store(status.st_ino ^ (status.st_dev << 32), Ordering::Relaxed);
     }
 }
 
-/// Returns the inode of each descriptor that may be a socket of the parent's nodes.
+/// Returns the inode and device of each descriptor that may be a socket or a lock of the parent's nodes.
 #[pyfunction]
 pub fn finish_fork_in_child() -> BTreeMap<usize, u64> {
     GENERATION.fetch_add(1, Ordering::Relaxed);

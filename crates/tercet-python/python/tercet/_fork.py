@@ -1,7 +1,6 @@
-"""Releases the sockets of a parent's nodes in a forked child, so that their ports close when the parent stops."""
+"""Closes the sockets and directory locks of a parent's nodes in a forked child, so that they end with the parent."""
 
 import os
-import stat
 from contextlib import suppress
 
 from tercet._logging import start_log_thread
@@ -16,8 +15,8 @@ def register_fork_hooks() -> None:
 
 def _close_sockets() -> None:
     """The sockets' owners are never dropped in the child, so no descriptor is closed twice."""
-    for descriptor, inode in finish_fork_in_child().items():
+    for descriptor, file_id in finish_fork_in_child().items():
         with suppress(OSError):
             status = os.fstat(descriptor)
-            if stat.S_ISSOCK(status.st_mode) and status.st_ino == inode:
+            if status.st_ino ^ (status.st_dev << 32) % 2**64 == file_id:
                 os.close(descriptor)

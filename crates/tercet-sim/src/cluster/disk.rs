@@ -9,6 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tercet::platform::{BoxFuture, StateDirectory};
 use tercet_check::NodeName;
+use tercet_proto::{FilePosition, StateFile};
 use tokio::time::sleep;
 
 use crate::random::Random;
@@ -27,6 +28,8 @@ struct Directory {
     durable: Option<Vec<u8>>,
     /// `cached` is another file than `durable`.
     is_replaced: bool,
+    /// It is durable.
+    marker: Vec<u8>,
     owner: Option<NodeName>,
 }
 
@@ -36,10 +39,12 @@ impl Disk {
     }
 
     pub fn copy_directory(&mut self, source: &Path, target: &Path) {
-        let cached = self.directories.get(source).and_then(|directory| directory.cached.clone());
+        let source = self.directories.get(source).map(|directory| (directory.cached.clone(), directory.marker.clone()));
+        let (cached, marker) = source.unwrap_or_default();
         self.directories.entry(target.into()).or_insert(Directory {
             durable: cached.clone(),
             cached,
+            marker,
             ..Directory::default()
         });
     }
@@ -52,17 +57,14 @@ impl Disk {
         self.directories.values_mut().for_each(|directory| _ = directory.owner.take_if(|owner| *owner == process));
     }
 
-    /// Keeps or loses each unsynced replacement and header. An unsynced append keeps a prefix, and sometimes zeros after it.
+    /// Keeps or loses each unsynced replacement. An unsynced append keeps a prefix, and sometimes zeros after it.
     pub fn lose_power(&mut self) {
         for Directory { cached, durable, is_replaced, .. } in self.directories.values_mut() {
-            let keeps_start = self.random.draw_bool(0.5);
+            let keeps_replacement = self.random.draw_bool(0.5);
             if std::mem::take(is_replaced) {
-                *durable = if keeps_start { cached.take() } else { durable.take() };
+                *durable = if keeps_replacement { cached.take() } else { durable.take() };
             } else if let Some((cached, durable)) = cached.as_ref().zip(durable.as_mut()) {
-                let (start, appended) = cached.split_at(durable.len());
-                if keeps_start {
-                    durable.copy_from_slice(start);
-                }
+                let appended = &cached[durable.len()..];
                 durable.extend(&appended[..self.random.draw_integer(0..=appended.len())]);
                 durable.resize(self.random.choose_item([durable.len(), cached.len()]), 0);
             }
@@ -106,26 +108,32 @@ impl Handle {
         if random.draw_bool(settings.error_probability) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
-    async fn sync_file(&self) -> io::Result<()> {
+    /// Makes the file durable, and then applies `finish`.
+    async fn sync_file(&self, finish: impl FnOnce(&mut Directory)) -> io::Result<()> {
         self.inject_error()?;
         self.access_directory(|directory| {
-            (directory.durable, directory.is_replaced) = (directory.cached.clone(), false)
+            (directory.durable, directory.is_replaced) = (directory.cached.clone(), false);
+            finish(directory)
         })
         .await
+    }
+
+    fn get_identity(&self) -> &[u8] {
+        self.path.as_os_str().as_encoded_bytes()
     }
 }
 
 impl StateDirectory for OpenDirectory {
-    fn read(&self) -> BoxFuture<io::Result<Option<tercet::platform::StateFile>>> {
-        let (handle, identity) = (self.0.clone(), self.0.path.as_os_str().as_encoded_bytes().into());
-        Box::pin(async move {
-            let bytes = handle.access_directory(|directory| directory.cached.clone()).await?;
-            Ok(bytes.map(|bytes| tercet::platform::StateFile { bytes, identity }))
-        })
+    fn read(&self) -> BoxFuture<io::Result<Option<StateFile>>> {
+        let (handle, identity) = (self.0.clone(), self.0.get_identity().into());
+        let read_file = |Directory { cached, marker, .. }: &mut Directory| {
+            Some(StateFile { bytes: cached.clone()?, marker: marker.clone(), identity })
+        };
+        Box::pin(async move { handle.access_directory(read_file).await })
     }
 
     /// It writes in two parts, so that a kill or an error can leave the first.
-    fn append(&self, bytes: Vec<u8>, header: Vec<u8>) -> BoxFuture<io::Result<()>> {
+    fn append(&self, bytes: Vec<u8>, header: Vec<u8>, position: FilePosition) -> BoxFuture<io::Result<()>> {
         let handle = self.0.clone();
         Box::pin(async move {
             let first_length = handle.disk.lock().random.draw_integer(0..=bytes.len());
@@ -133,22 +141,25 @@ impl StateDirectory for OpenDirectory {
                 handle.inject_error()?;
                 handle.access_directory(|directory| directory.cached.get_or_insert_default().extend(part)).await?;
             }
-            handle.sync_file().await?;
-            handle.inject_error()?;
-            let write_header = |file: &mut Vec<u8>| file[..header.len()].copy_from_slice(&header);
-            handle.access_directory(|directory| write_header(directory.cached.get_or_insert_default())).await
+            handle.sync_file(|_| {}).await?;
+            let commit_block = |directory: &mut Directory| {
+                directory.cached.get_or_insert_default()[..header.len()].copy_from_slice(&header);
+                directory.durable.clone_from(&directory.cached);
+                directory.marker = position.encode_marker(handle.get_identity());
+            };
+            handle.sync_file(commit_block).await
         })
     }
 
-    fn replace(&self, mut bytes: Vec<u8>) -> BoxFuture<io::Result<()>> {
-        tercet_proto::set_file_identity(&mut bytes, self.0.path.as_os_str().as_encoded_bytes());
+    fn replace(&self, mut bytes: Vec<u8>, position: FilePosition) -> BoxFuture<io::Result<()>> {
+        tercet_proto::set_file_identity(&mut bytes, self.0.get_identity());
         let handle = self.0.clone();
         Box::pin(async move {
             handle.inject_error()?;
             handle
                 .access_directory(|directory| (directory.cached, directory.is_replaced) = (Some(bytes), true))
                 .await?;
-            handle.sync_file().await
+            handle.sync_file(|directory| directory.marker = position.encode_marker(handle.get_identity())).await
         })
     }
 }

@@ -62,8 +62,8 @@ impl Persistence {
         let Some(mut write) = self.state.poll_write(shared.runtime.now()) else { return true };
         let (bytes, sequence) = (std::mem::take(&mut write.bytes), write.sequence);
         let result = match write.header.take() {
-            Some(header) => directory.append(bytes, header).await,
-            None => directory.replace(bytes).await,
+            Some(header) => directory.append(bytes, header, write.position).await,
+            None => directory.replace(bytes, write.position).await,
         };
         let is_durable = result.is_ok();
         if let Err(error) = &result {

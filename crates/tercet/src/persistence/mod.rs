@@ -167,16 +167,16 @@ impl Persistence {
         let Successor { ref mut runtime, path, key, config, .. } = successor;
         handover.iter().for_each(|handover| handover.continue_clock(runtime));
         let (file, entropy) = (files.read().await?, runtime.platform.create_entropy());
-        let state =
-            StoredState::open(file.as_ref().map(|file| (&file.bytes[..], &file.identity[..])), key, config, entropy)
-                .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        let state = StoredState::open(file.as_ref(), key, config, entropy)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         log_task::advance_wall_clock(runtime, &state);
         if let Some(boot_id) = runtime.platform.read_boot_id() {
             state.set_boot_clock(runtime.now(), &boot_id, runtime.platform.read_system_time());
         }
         let log_status = watch::Sender::<LogStatus>::default();
         if !handover.as_ref().is_some_and(|handover| handover.continue_generation(&state)) {
-            files.replace(state.poll_write(runtime.now()).expect("a start replaces the file").bytes).await?;
+            let write = state.poll_write(runtime.now()).expect("a start replaces the file");
+            files.replace(write.bytes, write.position).await?;
             log_status.send_modify(|status| status.has_written = true);
         }
         let directory_released = CancellationToken::new();
@@ -231,10 +231,10 @@ impl Persistence {
     pub fn close(&self) {
         self.successors.descriptors.lock().clear();
         drop(self.take_restart());
-        if self.has_listener.swap(false, Relaxed) {
-            handover::remove_listener(&self.path);
-        }
         let resources = self.resources.lock().take();
+        if let Some(resources) = resources.as_ref().filter(|_| self.has_listener.load(Relaxed)) {
+            handover::remove_listener(&*resources.directory.files);
+        }
         self.closed.cancel();
         drop(resources);
     }

@@ -184,3 +184,15 @@ async fn remote_eviction_that_is_not_durable_fails_without_a_panic() {
     assert!(matches!(error, CallError::OutcomeUnknown(_)) && error.to_string().contains("not durable"), "{error}");
     assert!(!HAS_PANICKED.load(Relaxed));
 }
+
+#[tokio::test]
+async fn lock_survives_a_read_and_the_removal_of_its_file() {
+    let mut host = Host::start("shutdown_timeout = '100ms'").await;
+    host.kill().await;
+    let _node = create_builder(&host.get_path("tercet")).start().await.unwrap();
+    for use_file in [|path| std::fs::read(path).map(drop), std::fs::remove_file] {
+        use_file(host.get_path("tercet/lock")).unwrap();
+        let error = host.read_start_error().await;
+        assert!(error.contains("another process has locked it"), "{error}");
+    }
+}

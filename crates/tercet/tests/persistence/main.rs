@@ -11,6 +11,7 @@ macro_rules! assert_matches {
 
 #[path = "../support/address.rs"]
 mod address;
+mod backups;
 mod directory;
 mod host;
 mod instances;

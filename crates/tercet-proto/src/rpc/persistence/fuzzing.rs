@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::state_file::{Contents, Record};
-use super::{HandoverRecord, Origin, StoredState, TokenClaims, set_file_identity};
+use super::{HandoverRecord, Origin, StateFile, StoredState, TokenClaims, set_file_identity};
 use crate::rpc::certificate::Claims;
 use crate::rpc::ids::{Fence, Serial};
 use crate::wire::Wire;
@@ -13,7 +13,8 @@ use crate::{Config, Endpoint, Entropy, NodeKey, ObjectId, Time};
 /// `claims` to it, as they are and as a token. Panics if what that state writes does not open again with the same entries.
 pub fn open_state(mut records: &[u8], suffix: &[u8], claims: &[u8]) {
     let (key, config) = (NodeKey::from_bytes([1; 32]), Config { max_logged_revocations: 4, ..Config::default() });
-    let open = |file: &[u8]| StoredState::open(Some((file, &[])), &key, &config, Entropy::from_seed([2; 32]));
+    let open =
+        |file: &[u8]| StoredState::open(Some(&StateFile::new(file, &[])), &key, &config, Entropy::from_seed([2; 32]));
     _ = open(suffix);
     let (mut file, mut end) = Contents::default().encode_file();
     set_file_identity(&mut file, &[]);
@@ -24,10 +25,14 @@ pub fn open_state(mut records: &[u8], suffix: &[u8], claims: &[u8]) {
         _ = state.admit_token(Time::ZERO, key.id(), &claims);
         crate::memory::Quota::new(&config).open_path(&claims.quota);
     }
-    let rewritten = state.poll_write(Time::ZERO).expect("a start replaces the file").bytes;
+    let write = state.poll_write(Time::ZERO).expect("a start replaces the file");
+    let (rewritten, marker) = (write.bytes, write.position.encode_marker(&[]));
     file.clone_from(&rewritten);
     set_file_identity(&mut file, &[]);
-    let contents = Contents::decode_file(&file, &[], config.max_logged_revocations).ok().flatten();
+    let contents =
+        Contents::decode_file(&StateFile { marker, ..StateFile::new(&file, &[]) }, config.max_logged_revocations)
+            .ok()
+            .flatten();
     let contents = contents.expect("the file is valid");
     assert_eq!(Contents { generation: contents.generation - 1, ..contents }.encode_file().0, rewritten);
 }
@@ -43,7 +48,8 @@ pub fn open_handover(bytes: &[u8]) {
     let (predecessor, host) = (open(None), key.id());
     let mut file = predecessor.poll_write(now).expect("a start replaces the file").bytes;
     set_file_identity(&mut file, &[]);
-    let state = open(Some((&file, &[])));
+    let file = StateFile::new(&file, &[]);
+    let state = open(Some(&file));
     let origin = state.get_origin();
     record.origin = Some(Origin { generation: origin.generation - 1, ..origin });
     let mut certificates = Vec::new();

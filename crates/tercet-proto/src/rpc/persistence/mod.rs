@@ -23,7 +23,7 @@ pub use self::handover::{HandoverError, HandoverRecord};
 pub use self::key::{ObjectKey, ObjectKeyError};
 use self::log::{Entry, Stamp, WallTime};
 use self::state_file::{Contents, FileEnd, Record};
-pub use self::state_file::{StateFileError, set_file_identity};
+pub use self::state_file::{FilePosition, StateFile, StateFileError, set_file_identity};
 use self::token::StateKeys;
 pub(super) use self::token::{CredentialClaims, MAX_TOKEN_BYTES, TokenClaims, TokenClasses, TokenPeriod};
 use super::lock::lock;
@@ -73,6 +73,8 @@ pub struct StateWrite {
     /// If present, `bytes` are appended, and once they are durable this overwrites the start of the file. Otherwise they
     /// atomically replace the file, after [`set_file_identity`].
     pub header: Option<Vec<u8>>,
+    /// What the marker must record once `bytes` are durable.
+    pub position: FilePosition,
     /// It covers the evictions whose [`StoredState::record_eviction`] has returned at most this.
     pub sequence: u64,
     pub(super) waiters: Vec<Arc<Revocation>>,
@@ -82,18 +84,20 @@ impl StoredState {
     /// Starts the next generation of a directory's `file`. Before the node reads a packet, the driver must
     /// [report the wall clock](Self::advance_wall_clock), and then make the first write durable.
     ///
-    /// `file` has its bytes and its identity. Without it, or if it is a copy, the state has a new ID, and accepts no earlier token.
+    /// Without `file`, or if it is a copy or outdated, the state has a new ID, and accepts no earlier token.
     pub fn open(
-        file: Option<(&[u8], &[u8])>,
+        file: Option<&StateFile>,
         key: &NodeKey,
         config: &Config,
         mut entropy: Entropy,
     ) -> Result<Self, StateFileError> {
         let max_entry_count = config.max_logged_revocations;
-        let decoded =
-            file.map(|(file, identity)| Contents::decode_file(file, identity, max_entry_count)).transpose()?;
+        let decoded = file.map(|file| Contents::decode_file(file, max_entry_count)).transpose()?;
         if let Some(None) = decoded {
-            log_line!(WARN, "the state directory or its file is a copy, so no earlier reference can be restored");
+            log_line!(
+                WARN,
+                "the state directory or its file is a copy or a backup, so no earlier reference can be restored"
+            );
         }
         let mut contents =
             decoded.flatten().unwrap_or_else(|| Contents { state_id: entropy.generate_bytes(), ..Contents::default() });
@@ -105,7 +109,7 @@ impl StoredState {
 
     /// Returns the error that [`Self::open`] would return for these bytes.
     pub fn check_file(file: &[u8]) -> Result<(), StateFileError> {
-        Contents::decode_file(file, &[], usize::MAX).map(drop)
+        Contents::decode_file(&StateFile::new(file, &[]), usize::MAX).map(drop)
     }
 
     /// Uses the generation that the file has reserved, if the process of `record` has written it, and returns whether it did.
@@ -158,7 +162,8 @@ impl StoredState {
             log.file = Some(file);
             (bytes, None)
         };
-        Some(StateWrite { bytes, header, sequence: log.sequence, waiters: std::mem::take(&mut log.waiters) })
+        let position = log.contents.get_position(log.contents.generation.saturating_add(1));
+        Some(StateWrite { bytes, header, position, sequence: log.sequence, waiters: std::mem::take(&mut log.waiters) })
     }
 
     /// The end of the file is unknown after a failed write, so the next one replaces it.

@@ -15,6 +15,51 @@ const LENGTH_BYTES: usize = size_of::<u64>();
 /// A hash and its checksum.
 const IDENTITY_BYTES: usize = 2 * TAG_BYTES;
 
+/// What a driver has read from a state directory.
+#[derive(Default)]
+pub struct StateFile {
+    /// The contents of the file.
+    pub bytes: Vec<u8>,
+    /// The latest result of [`FilePosition::encode_marker`]. It is empty in a directory of release 0.4.0.
+    pub marker: Vec<u8>,
+    /// It stays the same across starts, and differs for a copy. It is that of `marker`, or else that of the file.
+    pub identity: Vec<u8>,
+}
+
+impl StateFile {
+    /// Returns a file without a marker.
+    pub fn new(bytes: &[u8], identity: &[u8]) -> Self {
+        Self { bytes: bytes.into(), marker: Vec::new(), identity: identity.into() }
+    }
+}
+
+/// How far a state has come. No later file of that state has a lower generation or an earlier stamp.
+#[derive(Clone, Copy)]
+pub struct FilePosition {
+    state_id: Tag,
+    /// The highest that a process may have used.
+    generation: u64,
+    latest_stamp: Stamp,
+}
+
+impl FilePosition {
+    /// Returns bytes of a fixed length that refuse every file before this position, and every file beside another `identity`.
+    pub fn encode_marker(self, identity: &[u8]) -> Vec<u8> {
+        let Self { state_id, generation, latest_stamp: stamp } = self;
+        let numbers = [generation, stamp.generation, stamp.sequence].map(u64::to_be_bytes).concat();
+        [&numbers[..], &compute_checksum(&state_id, &[&numbers, identity].concat())].concat()
+    }
+
+    fn has_reached_marker(self, marker: &[u8], identity: &[u8]) -> bool {
+        let Some(numbers) = marker.as_chunks().0.first_chunk() else { return false };
+        let [generation, stamp_generation, sequence] = numbers.map(u64::from_be_bytes);
+        let marked = Self { generation, latest_stamp: Stamp { generation: stamp_generation, sequence }, ..self };
+        marked.encode_marker(identity) == marker
+            && marked.generation <= self.generation
+            && marked.latest_stamp <= self.latest_stamp
+    }
+}
+
 /// Why the contents of a state directory cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
@@ -45,6 +90,18 @@ define_wire_enum! {
     }
 }
 
+impl Record {
+    fn get_stamp(&self) -> Stamp {
+        match *self {
+            Self::Start { .. } | Self::HighWaterMark(_) => Stamp::default(),
+            Self::Horizons { revocations, evictions } => revocations.max(evictions),
+            Self::Revocation { entry, .. } | Self::Eviction { entry, .. } | Self::DroppedRevocations { entry, .. } => {
+                entry.stamp
+            }
+        }
+    }
+}
+
 /// What the records of a file amount to.
 #[derive(Default)]
 pub(super) struct Contents {
@@ -53,25 +110,31 @@ pub(super) struct Contents {
     pub high_water_mark: WallTime,
     pub revocations: RevocationTable,
     pub evictions: EntryTable<NodeId>,
+    /// That of any entry or horizon. Removing an entry raises a horizon, so a replacement keeps it.
+    pub latest_stamp: Stamp,
 }
 
 impl Contents {
-    /// Ignores an invalid block beyond the committed length, which no process has confirmed. Returns `None` for a file
-    /// that was written with another `identity`.
-    pub fn decode_file(file: &[u8], identity: &[u8], max_entry_count: usize) -> Result<Option<Self>, StateFileError> {
-        let mut input = file;
+    /// Ignores an invalid block beyond the committed length, which no process has confirmed. Returns `None` for a copy,
+    /// and for a file that lacks what its marker has recorded.
+    pub fn decode_file(file: &StateFile, max_entry_count: usize) -> Result<Option<Self>, StateFileError> {
+        let StateFile { bytes: file, marker, identity } = file;
+        let mut input = &file[..];
         let committed_length = split_header(&mut input)?;
         let offset = file.len() - input.len();
         let stored_identity = input.split_off(..IDENTITY_BYTES).ok_or(StateFileError::Damaged { offset })?;
         if compute_checksum(&Tag::default(), &stored_identity[..TAG_BYTES]) != stored_identity[TAG_BYTES..] {
             return Err(StateFileError::Damaged { offset });
         }
-        let is_original = stored_identity == encode_identity(identity);
         let (mut contents, mut checksum) = (Self::default(), Tag::default());
         loop {
             let offset = file.len() - input.len();
             let Some(mut records) = split_block(&mut input, &mut checksum) else {
                 return if committed_length <= offset as u64 {
+                    let is_original = match marker.is_empty() {
+                        true => stored_identity == encode_identity(identity),
+                        false => contents.get_position(contents.generation).has_reached_marker(marker, identity),
+                    };
                     Ok(is_original.then_some(contents))
                 } else {
                     Err(StateFileError::Damaged { offset })
@@ -85,6 +148,7 @@ impl Contents {
     }
 
     pub fn apply_record(&mut self, record: &Record, max_entry_count: usize) {
+        self.latest_stamp = self.latest_stamp.max(record.get_stamp());
         match *record {
             Record::Start { state_id, generation } => (self.state_id, self.generation) = (state_id, generation),
             Record::Horizons { revocations, evictions } => {
@@ -100,13 +164,18 @@ impl Contents {
         }
     }
 
+    /// Returns the position of a file with these contents, which has reserved `generation`.
+    pub fn get_position(&self, generation: u64) -> FilePosition {
+        FilePosition { state_id: self.state_id, generation, latest_stamp: self.latest_stamp }
+    }
+
     pub fn count_entries(&self) -> usize {
         self.revocations.revokers.len() + self.revocations.givers.len() + self.evictions.len()
     }
 
     /// Returns a file of one block, which still needs [`set_file_identity`]. It reserves the next generation for a successor.
     pub fn encode_file(&self) -> (Vec<u8>, FileEnd) {
-        let Self { state_id, generation, high_water_mark, ref revocations, ref evictions } = *self;
+        let Self { state_id, generation, high_water_mark, ref revocations, ref evictions, .. } = *self;
         let summary = [
             Record::Start { state_id, generation: generation.saturating_add(1) },
             Record::Horizons { revocations: revocations.get_horizon(), evictions: evictions.horizon },

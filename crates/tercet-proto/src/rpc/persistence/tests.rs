@@ -34,7 +34,12 @@ impl Host {
     fn start(file: Option<&[u8]>, wall_time: Duration, config: &Config) -> Result<Self, StateFileError> {
         let (key, entropy) = (NodeKey::from_bytes([1; 32]), Entropy::from_seed([2; 32]));
         let mut host = Self {
-            state: StoredState::open(file.map(|file| (file, &b"identity"[..])), &key, config, entropy)?,
+            state: StoredState::open(
+                file.map(|file| StateFile::new(file, b"identity")).as_ref(),
+                &key,
+                config,
+                entropy,
+            )?,
             file: Vec::new(),
         };
         host.state.advance_wall_clock(Time::ZERO, wall_time);
@@ -231,7 +236,8 @@ fn add_up_no_extensions_of_a_gift_across_boots() {
 fn add_no_wait_for_the_lock_to_the_wall_clock() {
     let (key, entropy, now) = (NodeKey::from_bytes([1; 32]), Entropy::from_seed([2; 32]), Time::ZERO + HOUR);
     let state =
-        StoredState::open(Some((&Host::create().file, b"identity")), &key, &Config::default(), entropy).unwrap();
+        StoredState::open(Some(&StateFile::new(&Host::create().file, b"identity")), &key, &Config::default(), entropy)
+            .unwrap();
     state.advance_wall_clock(now, START);
     assert_eq!(state.start_period(now).started_at, START);
 }
@@ -321,4 +327,26 @@ fn fit_the_largest_claims_into_a_token() {
     };
     assert!(host.state.keys.open_token(create_id(0), &host.state.keys.seal_token(create_id(0), 0, &claims)).is_some());
     assert_eq!([0, 256].map(|length| ObjectKey::new(vec![0; length]).is_err()), [true; 2]);
+}
+
+/// A power loss can have undone the header of release 0.4.0, which then cannot tell damage from an interrupted append.
+#[test]
+fn refuse_a_file_that_is_behind_its_marker() {
+    let mut host = Host::create();
+    let mut files = vec![host.file.clone()];
+    host = host.restart(START);
+    files.push(host.file.clone());
+    host.state.record_eviction(Time::ZERO, create_id(1));
+    let write = host.state.poll_write(Time::ZERO).unwrap();
+    write.apply_to(&mut host.file);
+    let is_accepted = |bytes: &[u8], identity: &[u8]| {
+        let file = StateFile { marker: write.position.encode_marker(b"marker"), ..StateFile::new(bytes, identity) };
+        Contents::decode_file(&file, 1).unwrap().is_some()
+    };
+    files.push([&files[1], &write.bytes[..write.bytes.len() - 1]].concat());
+    assert!(!files.iter().any(|file| is_accepted(file, b"marker")) && !is_accepted(&host.file, b"copy"));
+    // The entry has expired in the last of these.
+    for file in [&host.file, &host.restart(START).file, &host.restart(START + 9 * HOUR).file] {
+        assert!(is_accepted(file, b"marker"));
+    }
 }

@@ -28,7 +28,7 @@ fn open_state(
     record: Option<&HandoverRecord>,
 ) -> (Arc<StoredState>, Vec<u8>) {
     let state = StoredState::open(
-        file.map(|file| (file, &b"identity"[..])),
+        file.map(|file| crate::StateFile::new(file, b"identity")).as_ref(),
         &NodeKey::from_bytes([HOST as u8; 32]),
         config,
         Entropy::from_seed([0; 32]),

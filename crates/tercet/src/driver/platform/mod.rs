@@ -2,11 +2,13 @@
 //!
 //! This module is not part of the stable API. Each dynamic call on a socket stands for a system call.
 
+mod directory_lock;
 mod interfaces;
 #[cfg(target_os = "linux")]
 mod linux;
 mod resolver;
 mod state_directory;
+mod state_marker;
 mod system;
 #[cfg(target_os = "linux")]
 mod systemd;
@@ -23,7 +25,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::BufMut;
-use tercet_proto::{DatagramError, Entropy, Transmit};
+use tercet_proto::{DatagramError, Entropy, FilePosition, StateFile, Transmit};
 use tokio::time::Instant;
 
 pub(crate) use self::interfaces::list_interface_ips;
@@ -107,25 +109,24 @@ pub trait Platform: Debug + Send + Sync {
     }
 }
 
-/// The file of a [`StateDirectory`].
-pub struct StateFile {
-    /// Its contents.
-    pub bytes: Vec<u8>,
-    /// It stays the same across starts, and differs for a copy of the file or of its directory.
-    pub identity: Vec<u8>,
-}
-
-/// A locked directory with one file. Dropping it releases the lock. The node has one operation under way at a time.
+/// A locked directory with one file and its marker. Dropping it releases the lock. The node has one operation under way at a time.
 pub trait StateDirectory: Send + Sync {
     /// Reads the file, if it exists.
     fn read(&self) -> BoxFuture<io::Result<Option<StateFile>>>;
 
-    /// Durably appends to the file, which [`replace`](Self::replace) has written. A crash or an error can leave any prefix.
-    /// Then overwrites the start of the file with `header`, which is shorter than a sector, and which a power loss may undo.
-    fn append(&self, bytes: Vec<u8>, header: Vec<u8>) -> BoxFuture<io::Result<()>>;
+    /// Appends to the file, which [`replace`](Self::replace) has written. A crash or an error can leave any prefix. Then
+    /// overwrites the start of the file with `header`, which is shorter than a sector, and then writes the marker of `position`.
+    /// Each step is durable before the next.
+    fn append(&self, bytes: Vec<u8>, header: Vec<u8>, position: FilePosition) -> BoxFuture<io::Result<()>>;
 
-    /// Atomically and durably creates or replaces the file, after [`tercet_proto::set_file_identity`] with the new one's.
-    fn replace(&self, bytes: Vec<u8>) -> BoxFuture<io::Result<()>>;
+    /// Atomically and durably creates or replaces the file, after [`tercet_proto::set_file_identity`] with the new one's. Then
+    /// durably writes the marker of `position`.
+    fn replace(&self, bytes: Vec<u8>, position: FilePosition) -> BoxFuture<io::Result<()>>;
+
+    /// Removes another entry of the directory, if it exists.
+    fn remove_file(&self, _name: &str) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// The sockets of a node, which share one port.

@@ -26,7 +26,7 @@ const MAX_BIND_ATTEMPTS: usize = 64;
 
 static SOCKET_OBSERVER: OnceLock<fn(BorrowedFd<'_>)> = OnceLock::new();
 
-/// Calls `observer` for each socket that any node of this process opens, so that a forked child can close them.
+/// Calls `observer` for each socket and state directory lock that any node of this process opens, so that a forked child can close them.
 pub fn observe_sockets(observer: fn(BorrowedFd<'_>)) {
     _ = SOCKET_OBSERVER.set(observer);
 }

@@ -18,7 +18,7 @@ use tokio::net::{UnixListener, UnixStream};
 
 use super::Inheritance;
 use crate::NodeId;
-use crate::platform::report_socket;
+use crate::platform::{StateDirectory, report_socket};
 
 const SOCKET_FILE: &str = "handover";
 /// A listener, and a UDP socket for each of at most 64 partitions.
@@ -61,7 +61,7 @@ pub(crate) struct Channel {
 /// Replaces the socket of an earlier process. The caller has locked `directory`.
 pub(crate) fn bind_listener(directory: &Path) -> io::Result<UnixListener> {
     let (path, _directory) = shorten_socket_path(directory)?;
-    remove_listener(directory);
+    _ = std::fs::remove_file(&path);
     let listener = UnixListener::bind(&path)?;
     report_socket(&listener);
     std::fs::set_permissions(path, Permissions::from_mode(0o600))?;
@@ -69,8 +69,8 @@ pub(crate) fn bind_listener(directory: &Path) -> io::Result<UnixListener> {
 }
 
 /// Some programs that copy directories fail at a socket. The caller still has the lock.
-pub(crate) fn remove_listener(directory: &Path) {
-    _ = std::fs::remove_file(directory.join(SOCKET_FILE));
+pub(crate) fn remove_listener(directory: &dyn StateDirectory) {
+    _ = directory.remove_file(SOCKET_FILE);
 }
 
 impl Channel {

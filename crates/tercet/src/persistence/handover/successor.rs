@@ -184,7 +184,7 @@ impl Successor<'_> {
     /// Tries what the start needs later, while a failure still leaves the owner serving.
     fn check_resources(&self, descriptor_count: usize) -> io::Result<()> {
         let read_state = || {
-            let Some((_, bytes)) = read_state_file(self.path)? else { return Ok(Vec::new()) };
+            let Some(bytes) = read_state_file(self.path)? else { return Ok(Vec::new()) };
             let result = StoredState::check_file(&bytes);
             result.map(|()| bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
         };
@@ -192,9 +192,9 @@ impl Successor<'_> {
         let bytes = read_state().or_else(|_| read_state())?;
         let mut file = tempfile::tempfile_in(self.path)?;
         file.write_all(&bytes)?;
-        // Each socket has a duplicate, and the directory has three open files and a reservation.
+        // Each socket has a duplicate, and the directory has up to five open files and a reservation.
         let duplicates =
-            (0..descriptor_count.saturating_mul(2).saturating_add(4)).map(|_| file.as_fd().try_clone_to_owned());
+            (0..descriptor_count.saturating_mul(2).saturating_add(6)).map(|_| file.as_fd().try_clone_to_owned());
         duplicates.collect::<io::Result<Vec<_>>>().map(drop)
     }
 }
