@@ -71,6 +71,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [replayed-first-messages](decisions/handoffs/replayed-first-messages.md) | A session replaces another, or a ticket, only once its initiator has answered. |
 | [silent-giver-rule](decisions/handoffs/silent-giver-rule.md) | While a gift waits for a handler of a silent giver, every wait for that giver's session ends. That closes K13, and replaces the tracking of callbacks. |
 | [skip-decisions](decisions/handoffs/skip-decisions.md) | A refusal stops its queue until the holder decides. This replaced the hold and the provisional mark. |
+| [state-directory](decisions/handoffs/state-directory.md) | One file, the marker, records how far the log has come: in its name, and in its content together with its own identity. No way to restore files sets all three back. The marker is durable before each confirmation, and every access goes through the open directory. A rollback of the whole disk cannot be detected by any design that keeps the other promises. |
 | [waivers](decisions/handoffs/waivers.md) | The holder tells the host which calls later gifts do not require, so a fence is a position and one bit. |
 | [wormhole](decisions/handoffs/wormhole.md) | A certificate carries up to 1,024 bytes of the giver's earlier calls. |
 
@@ -598,13 +599,18 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [eviction-panic](bugs/restarts/eviction-panic.md) | A remote eviction on a full disk aborts its node |
 | [extended-gift-lifetimes](bugs/restarts/extended-gift-lifetimes.md) | Restarts extended a gift's lifetime |
 | [gifts-between-drops](bugs/restarts/gifts-between-drops.md) | A takeover failed valid gifts with `CallDropped` |
+| [host-without-a-loader](bugs/restarts/host-without-a-loader.md) | A host without a loader breaks the references that arrive before its `host_persistent` |
 | [interrupted-result-error](bugs/restarts/interrupted-result-error.md) | A large result that a restart interrupted reported a broken reference |
+| [introduction-after-an-eviction](bugs/restarts/introduction-after-an-eviction.md) | An evicted worker passes the introduction filter after a restart |
+| [lost-directory-lock](bugs/restarts/lost-directory-lock.md) | Reading or removing `lock` lets a second process load the same objects |
 | [lower-token-lifetime](bugs/restarts/lower-token-lifetime.md) | A holder's lower token lifetime broke its references at a takeover |
 | [moved-host-that-dialled](bugs/restarts/moved-host-that-dialled.md) | A holder did not follow a host that had started their session |
+| [order-of-a-new-persistent-object](bugs/restarts/order-of-a-new-persistent-object.md) | A recipient overtakes the calls before `host_persistent` |
 | [own-certificates](bugs/restarts/own-certificates.md) | A host's own certificates did not survive its planned restart |
 | [pause-test-under-load](bugs/restarts/pause-test-under-load.md) | The test that pauses a takeover failed under load |
 | [port-held-by-a-child](bugs/restarts/port-held-by-a-child.md) | A node could not listen on the address of one that had just shut down |
 | [restoration-at-limits](bugs/restarts/restoration-at-limits.md) | A takeover within the limits broke references with `Limit` |
+| [restored-state-directory](bugs/restarts/restored-state-directory.md) | A backup, a move or a power loss undoes a confirmed revocation |
 | [restriction-of-a-persistent-object](bugs/restarts/restriction-of-a-persistent-object.md) | `host_persistent` and the loader discard a grant and a revoker |
 | [second-successor](bugs/restarts/second-successor.md) | A second successor took the lock from the one that had the sockets |
 | [silent-successor](bugs/restarts/silent-successor.md) | Silent connections to the handover socket delayed a restart |

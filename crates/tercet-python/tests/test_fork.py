@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import textwrap
+from pathlib import Path
 
 from scripts import run_script
 
@@ -236,3 +237,20 @@ def test_child_can_use_what_another_thread_was_using_for_the_first_time() -> Non
         print(os.wait()[1])
     """)
     assert lines == ["0"]
+
+
+def test_child_keeps_no_lock_of_a_parent_that_has_crashed(tmp_path: Path) -> None:
+    lines = list_output_lines(f"""
+        options = dict(key=tercet.NodeKey.generate(), state_directory={str(tmp_path)!r})
+        reader, writer = os.pipe()
+        if os.fork() == 0:
+            owner = tercet.Node(**options)
+            if os.fork() == 0:
+                os.close(writer)
+                os.read(reader, 1)
+            os._exit(0)
+        os.wait()
+        with tercet.Node(**options):
+            print("started")
+    """)
+    assert lines == ["started"]

@@ -137,6 +137,30 @@ async fn restoration_keeps_the_giver_on_both_sides() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn eviction_ends_an_introduction_across_restarts() -> Result<()> {
+    let (directory, key, scheduler) = (tempfile::tempdir()?, NodeKey::generate(), Node::builder().start().await?);
+    let builder = trust_giver(Node::builder().key(key).state_directory(directory.path()), scheduler.id());
+    let address = address::allocate_address();
+    let (shard, worker) = (builder.clone().listen(address).start().await?, create_builder().start().await?);
+    let uri = shard.publish("output", &shard.host_persistent(1.into(), OutputRef::new(&shard, ()))?)?;
+    let gift = give_output(&scheduler, scheduler.connect(&uri).await?, &worker).await?;
+    assert_eq!(gift.get_size().await?, 7);
+    shard.shutdown().await;
+
+    // This process does not listen, so the worker keeps its credential.
+    let evictor = builder.clone().start().await?;
+    evictor.evict_durably(worker.id()).await?;
+    evictor.shutdown().await;
+    let successor = builder.listen(address).start().await?;
+    successor.publish("output", &OutputRef::new(&successor, ()))?;
+    gift.get_size().await.unwrap_err();
+    let result = worker.connect::<OutputRef>(&uri).await;
+    assert!(matches!(result, Err(ReferenceError::Session(SessionError::PeerRefused(_)))), "{result:?}");
+    assert_eq!(successor.statistics().counters.tokens_refused, 0);
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn blocked_filter_does_not_stop_the_calls_of_other_peers() -> Result<()> {
     let (resident, stranger) = (Node::builder().start().await?, Node::builder().start().await?);

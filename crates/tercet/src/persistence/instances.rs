@@ -171,3 +171,9 @@ pub(crate) fn find_hosted_object(node: &Node, reference: &Reference) -> Result<A
     }
     state.objects.find(id).ok_or(ReferenceError::NotLocal)
 }
+
+impl Reference {
+    pub(super) fn may_follow_calls(&self) -> bool {
+        self.node().shared().lock().endpoint.may_follow_calls(self.id())
+    }
+}

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use scopeguard::ScopeGuard;
@@ -85,7 +86,13 @@ impl Persistence {
                     continue;
                 }
                 Lookup::Absent => {
-                    let loader = resources.loader.clone().ok_or(ReferenceError::ObjectNotFound)?;
+                    let loader = resources.loader.clone().ok_or_else(|| match holder {
+                        // The application may still host the key.
+                        Some(_) => {
+                            report_failure(node, key, "it is not hosted, and the node has no object_loader".into())
+                        }
+                        None => ReferenceError::ObjectNotFound,
+                    })?;
                     let result = Arc::default();
                     let Some(claim) = self.instances.start_load(key, &resources.directory, &result) else { continue };
                     // The load continues if this future is dropped or times out, since only its end frees the key.
@@ -123,17 +130,25 @@ impl Load {
     async fn run(self, persistence: Arc<Persistence>, loader: ObjectLoader, result: Arc<LoadResult>) {
         let Self { node, key, claim, _permit, _work } = self;
         // If the runtime drops the loader, a blocking job or a thread that it awaited may still run.
-        let claim = scopeguard::guard(claim, std::mem::forget);
-        let loaded = loader.load_object(&node, &key).await;
-        let claim = ScopeGuard::into_inner(claim);
-        let installed = loaded.and_then(|object| {
+        let mut claim = scopeguard::guard(Some(claim), std::mem::forget);
+        let installed = async {
+            let object = loader.load_object(&node, &key).await?;
             let hosted = find_hosted_object(&node, &object).map_err(|error| match error {
                 ReferenceError::Restricted => report_failure(&node, &key, error.to_string()),
                 error => error,
             })?;
+            // The loader's calls are part of the load, and every later reference must follow them.
+            if object.may_follow_calls() {
+                let barrier = object.with_timeout(Duration::MAX).describe().await;
+                // Those that a shutdown has interrupted must keep the directory locked.
+                if barrier.is_err() && node.supervisor().is_stopping() {
+                    claim.take().into_iter().for_each(|claim| hosted.attach_claim(claim));
+                }
+            }
             persistence.instances.install(&node, &key, &persistence.get_resources()?.directory, true, hosted)
-        });
-        drop(claim);
+        };
+        let installed = installed.await;
+        drop(ScopeGuard::into_inner(claim));
         _ = result.set(installed);
     }
 }

@@ -67,6 +67,7 @@ struct LockedDirectory {
 impl Node {
     /// Makes a new local object persistent, and returns the reference to use in place of `object`. Holders keep that
     /// reference and its gifts when this node restarts with the same key and [state directory](crate::NodeBuilder::state_directory).
+    /// Like a gift, it runs behind the calls that were made on `object`.
     ///
     /// The object must store a call's effects before it replies, so that the [loader](crate::NodeBuilder::object_loader) can
     /// create it again. Dropping its last reference only unloads it. If `key` is loaded, `object` is dropped, and the
@@ -97,10 +98,16 @@ impl Node {
     /// or a traffic class: apply those to the result.
     pub fn host_persistent<R: Remote>(&self, key: ObjectKey, object: R) -> Result<R, ReferenceError> {
         let persistence = self.get_persistence()?;
-        let hosted = find_hosted_object(self, object.as_reference())?;
-        let directory = persistence.get_resources()?.directory;
-        let reference = persistence.instances.install(self, &key, &directory, false, hosted)?;
-        Ok(R::from_reference(reference.expect("only a load can be stale")))
+        let (original, hosted) = (object.as_reference(), find_hosted_object(self, object.as_reference())?);
+        // Only references of one partition can be ordered.
+        let (node, directory) = (original.node(), persistence.get_resources()?.directory);
+        let reference = persistence.instances.install(node, &key, &directory, false, hosted)?;
+        let reference = reference.expect("only a load can be stale");
+        if original.may_follow_calls() {
+            original.check_grant()?;
+            node.shared().update(|state| state.endpoint.order_behind(reference.id(), original.id()))?;
+        }
+        Ok(R::from_reference(reference))
     }
 
     /// Returns a new reference to the persistent object with `key`, and calls the

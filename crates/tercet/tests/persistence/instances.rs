@@ -199,3 +199,56 @@ async fn restricted_reference_is_refused_as_a_persistent_object() {
     assert_eq!(error, ReferenceError::LoadFailed(ReferenceError::Restricted.to_string()));
     node.host_persistent(1.into(), probe.with_timeout(Duration::from_secs(60))).unwrap();
 }
+
+#[interface]
+trait Journal {
+    /// Returns the entries, once it has added `entry` after `delay`.
+    async fn append(&self, entry: u32, delay: Duration) -> Vec<u32>;
+}
+
+impl Journal for std::sync::Mutex<Vec<u32>> {
+    async fn append(&self, entry: u32, delay: Duration) -> Vec<u32> {
+        tokio::time::sleep(delay).await;
+        let mut entries = self.lock().unwrap();
+        entries.push(entry);
+        entries.clone()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn calls_before_an_object_becomes_persistent_run_first() {
+    let create_journal = |node: &Node| {
+        let journal = JournalRef::new(node, std::sync::Mutex::default());
+        (0..2).for_each(|entry| journal.append(entry, Duration::from_millis(100)).detach().unwrap());
+        journal
+    };
+    let (directory, holder) = (tempfile::tempdir().unwrap(), start_node().await);
+    let builder = create_builder(directory.path()).config(Config::default()).listen(allocate_address());
+    let builder = builder.object_loader(move |node, _| async move { Ok::<_, String>(Some(create_journal(&node))) });
+    let node = builder.clone().start().await.unwrap();
+    let [local, published] = [1, 2].map(|key| node.host_persistent(key.into(), create_journal(&node)).unwrap());
+    let remote: JournalRef = holder.connect(&node.publish("journal", &published).unwrap()).await.unwrap();
+    let calls = [&local, &remote].map(|journal| journal.append(2, Duration::ZERO).into_future());
+    assert_eq!(join_all(calls).await, vec![Ok(vec![0, 1, 2]); 2]);
+    node.audit().unwrap();
+
+    node.shutdown().await;
+    let _successor = builder.start().await.unwrap();
+    assert_eq!(remote.append(2, Duration::ZERO).await, Ok(vec![0, 1, 2]));
+}
+
+#[tokio::test]
+async fn reference_waits_for_a_host_without_a_loader_to_host_its_key() {
+    let (directory, holder) = (tempfile::tempdir().unwrap(), start_node().await);
+    let builder = create_builder(directory.path()).listen(allocate_address());
+    let first = builder.clone().start().await.unwrap();
+    let uri = first.publish("probe", &first.host_persistent(1.into(), create_probe(&first, 1)).unwrap()).unwrap();
+    let probe: ProbeRef = holder.connect(&uri).await.unwrap();
+    first.shutdown().await;
+    let second = builder.start().await.unwrap();
+    wait_until(|| second.statistics().session_count > 0).await;
+    // The holder presents its token one round trip later.
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let _hosted = second.host_persistent(1.into(), create_probe(&second, 2)).unwrap();
+    assert_eq!(probe.pass_gate().await, Ok(2));
+}

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use super::Endpoint;
 use crate::io::SessionKey;
 use crate::rpc::holder::operations::gifts;
+use crate::rpc::ids::Position;
 use crate::rpc::node::Object;
 use crate::rpc::tables::HolderMessage;
 use crate::*;
@@ -45,6 +46,23 @@ impl Endpoint {
             Some((_, rights)) if rights.is_restricted() => Err(ReferenceError::Restricted),
             found => found.map(|(key, _)| key).ok_or(ReferenceError::NotLocal),
         }
+    }
+
+    /// Whether the local reference `id` has made a call, or may still wait for those of its giver.
+    pub fn may_follow_calls(&self, id: ReferenceId) -> bool {
+        let reference = &self.0.tables.references[id];
+        let export = reference.route.and_then(|route| self.0.sessions.get(route.session)?.exports.get(route.number));
+        reference.calls.next_position > Position(0) || export.is_some_and(|export| !export.is_open())
+    }
+
+    /// Makes the calls and gifts of the new local reference `id` wait for the earlier calls of `original`, as if it were a gift.
+    pub fn order_behind(&mut self, id: ReferenceId, original: ReferenceId) -> Result<(), ReferenceError> {
+        let gift = gifts::fence_gift(&mut self.0.tables, original.into());
+        let result = self
+            .0
+            .update_exports(SessionKey::LOOPBACK, |exports, context| exports.order_behind_gift(context, id, &gift));
+        gifts::release_gift(&mut self.0.tables, gift);
+        result.expect("the loopback session never ends")
     }
 
     /// Answers [`Event::RestoreRequested`] with a local reference to the object. The caller keeps its handle.

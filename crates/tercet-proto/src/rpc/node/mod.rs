@@ -141,8 +141,9 @@ impl NodeState {
             }
             CredentialIdentifier::Restoration(identifier) => {
                 let claims = CredentialClaims::decode_exact(&identifier).ok()?;
-                let key = self.stored_state.get()?.authorize(now, initiator, claims)?;
-                create_authorization(key, RESTORATION_CLASS, claims.giver)
+                let state = self.stored_state.get()?;
+                let giver = claims.giver.filter(|_| !state.has_evicted(initiator, claims.period));
+                create_authorization(state.authorize(now, initiator, claims)?, RESTORATION_CLASS, giver)
             }
         })
     }

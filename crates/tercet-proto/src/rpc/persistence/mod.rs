@@ -222,6 +222,11 @@ impl StoredState {
         if now < rights.expiry { Ok((claims, rights)) } else { Err(ReferenceError::GiftExpired) }
     }
 
+    /// Whether an eviction has ended what `holder` received in `period`, including its introduction.
+    pub(super) fn has_evicted(&self, holder: NodeId, period: TokenPeriod) -> bool {
+        lock(&self.log).contents.evictions.ends_token(&holder, period.stamp)
+    }
+
     /// Returns the rights that `claims` restore. From then on, a revocation closes their groups.
     pub(super) fn admit_token(
         &self,

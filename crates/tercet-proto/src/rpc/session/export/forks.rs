@@ -148,6 +148,23 @@ impl Export {
         if self.truncation.is_some() && end == self.queue.next_position { Position(u64::MAX) } else { end }
     }
 
+    /// Returns what the confirmed `fork` waits for, unless this export at `address` has run the calls before `fence`.
+    pub fn delay_fork(&mut self, address: ExportAddress, fork: ExportAddress, fence: Fence) -> Option<Box<Parent>> {
+        let finished_end = self.extend_past_truncation(self.queue.first_unfinished());
+        (!matches!(self.state, State::Open) || finished_end < fence.end).then(|| {
+            self.has_had_foreign_fork = self.has_foreign_fork() || fork.session != address.session;
+            self.forks.unopened.insert((fence.end, fork), fence);
+            let next_method = self.queue.queued.front().map(|queued| &queued.call.method);
+            let blocking_method = self.find_blocking_method().or(next_method).cloned();
+            Box::new(Parent::new(address, fence.end, blocking_method))
+        })
+    }
+
+    /// Closes a new local export until `parent` opens it.
+    pub fn wait_for_parent(&mut self, parent: Box<Parent>) {
+        (self.state, self.parent) = (State::Confirmed, Some(parent));
+    }
+
     fn confirm_fork(&mut self, context: &mut Context, ForkRequest { fork, fence, mut rights }: ForkRequest) {
         let is_onward = ![context.peer.node_id, context.tables.node.id].contains(&fork.holder);
         // This node selects any class for its own references.
@@ -167,14 +184,7 @@ impl Export {
         if self.drops.first_stop().is_some() {
             self.drops.skip_drops_before(fence.end);
         }
-        let finished_end = self.extend_past_truncation(self.queue.first_unfinished());
-        let parent = (!matches!(self.state, State::Open) || finished_end < fence.end).then(|| {
-            self.has_had_foreign_fork = self.has_foreign_fork() || fork.address.session != address.session;
-            self.forks.unopened.insert((fence.end, fork.address), fence);
-            let next_method = self.queue.queued.front().map(|queued| &queued.call.method);
-            let blocking_method = self.find_blocking_method().or(next_method).cloned();
-            Box::new(Parent::new(address, fence.end, blocking_method))
-        });
+        let parent = self.delay_fork(address, fork.address, fence);
         let lent_class = rights.class.filter(|_| parent.is_some());
         rights.restrict(&self.rights);
         outbox.post_to_export(fork.address, ExportMessage::Confirm(object, rights, parent));

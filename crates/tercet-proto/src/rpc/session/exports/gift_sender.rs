@@ -5,13 +5,14 @@ use std::sync::Arc;
 use super::{Context, Exports};
 use crate::rpc::call_queue::IncomingCall;
 use crate::rpc::frame::ImportFrame;
+use crate::rpc::gift::FencedGift;
 use crate::rpc::holder::operations::gifts;
 use crate::rpc::holder::{DeferredGift, Offer, Recipient};
 use crate::rpc::ids::{PlaceholderNumber, ReferenceNumber};
 use crate::rpc::message::Descriptor;
 use crate::rpc::node::Object;
 use crate::rpc::rights::Rights;
-use crate::rpc::session::export::Source;
+use crate::rpc::session::export::{Export, Source};
 use crate::rpc::session::imports;
 use crate::rpc::session::issuing::register_issuer;
 use crate::rpc::tables::HolderMessage;
@@ -32,6 +33,26 @@ impl Exports {
         export.expect("the loopback session has no limits").set_object(object);
         register_issuer(context);
         id
+    }
+
+    /// In the loopback session: orders the new reference `id` like `gift`, although it names another object.
+    pub fn order_behind_gift(
+        &mut self,
+        context: &mut Context,
+        id: ReferenceId,
+        gift: &FencedGift,
+    ) -> Result<(), ReferenceError> {
+        let parent_number = gifts::find_local_route(context.tables, gift)?.number;
+        let number = context.tables.references[id].route.ok_or(ReferenceError::NotLocal)?.number;
+        let [address, fork] = [parent_number, number].map(|number| context.create_export_address(number));
+        let delay_fork = |parent: &mut Export, _: &mut Context| match parent.drops.affects(gift.fence) {
+            true => Err(ReferenceError::CallDropped),
+            false => Ok(parent.delay_fork(address, fork, gift.fence)),
+        };
+        if let Some(parent) = self.update(context, parent_number, delay_fork).ok_or(ReferenceError::NotLocal)?? {
+            self.update(context, number, |export, _| export.wait_for_parent(parent));
+        }
+        Ok(())
     }
 
     /// The first reference resolves the call's promise if this node hosts it. Otherwise no pipelined call runs here, and
