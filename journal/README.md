@@ -30,6 +30,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [python-threads](decisions/applications/python-threads.md) | The package's runtime has one thread. |
 | [real-build](decisions/applications/real-build.md) | Bazel drives the main job, as a check on generated load. |
 | [shard-connections](decisions/applications/shard-connections.md) | Closing a shard's unused connections cuts the CPU time of 400 idle shards from 5.3 to 1.5 cores. A write between two shards without a session then pays for a handshake. A slow run of uploads did not recur. |
+| [shard-map-proofs](decisions/applications/shard-map-proofs.md) | A removed shard that is silent counts like any other silent shard, and only `tercet-build abandon` gives up its files. One predicate decides every lookup, fence and repair. One counter, the epoch, withdraws each earlier proof that a shard's files have second copies. |
 | [shard-replicas](decisions/applications/shard-replicas.md) | The shard that takes a write copies it to a second of the key's three candidates, and two candidates that have caught up decide a miss. A mergeable, numbered map on the shards replaces each process's list, with its leases and inventories. |
 | [slow-peers](decisions/applications/slow-peers.md) | Sessions keep moving averages, and a fleet view takes the median of the observers. |
 | [timings](decisions/applications/timings.md) | Each node always divides its operations into phases that add up to their total, from its own clock and the durations that its peer reports. That costs a lone call 1.3% of its instructions, and a pipelined one 4.4%. |
@@ -655,10 +656,13 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [directory-only-result](bugs/tercet-build/directory-only-result.md) | The action cache ignored `root_directory_digest` |
 | [discarded-attempt](bugs/tercet-build/discarded-attempt.md) | A discarded result reached the client after its scheduler was killed |
 | [drain-after-gateway](bugs/tercet-build/drain-after-gateway.md) | A paused gateway made each shard's stop take 21 s instead of 11 s |
+| [emptied-substitute](bugs/tercet-build/emptied-substitute.md) | An emptied shard did not get back the copies that it had in place of a full one |
 | [empty-uri-file](bugs/tercet-build/empty-uri-file.md) | A gateway denied confirmed blobs while a new URI file was empty |
+| [failed-device](bugs/tercet-build/failed-device.md) | A shard whose device had failed denied its blobs, and was never replaced |
 | [failed-disk-cache](bugs/tercet-build/failed-disk-cache.md) | One shard with a failed disk turned off the action cache |
 | [failed-replacement](bugs/tercet-build/failed-replacement.md) | A failed update deleted the confirmed result |
 | [full-cluster-growth](bugs/tercet-build/full-cluster-growth.md) | Empty shards did not repair a full cluster |
+| [full-disk-start](bugs/tercet-build/full-disk-start.md) | No shard started on a full or read-only disk |
 | [full-worker-jobs](bugs/tercet-build/full-worker-jobs.md) | One node's full disk failed the cluster's actions |
 | [gateway-start-during-join](bugs/tercet-build/gateway-start-during-join.md) | A gateway that started with a new shard confirmed blobs that other gateways denied |
 | [hidden-refusal](bugs/tercet-build/hidden-refusal.md) | A command that hid a refused allocation or `fork` was cached as a success |
@@ -679,19 +683,24 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [pause-during-disk-probe](bugs/tercet-build/pause-during-disk-probe.md) | A worker took its own pause for a stalled disk, and a test's faults could precede a redemption |
 | [paused-worker-job](bugs/tercet-build/paused-worker-job.md) | A paused worker abandoned a job for which a client waited |
 | [python-worker-timeout](bugs/tercet-build/python-worker-timeout.md) | The Python example worker reported a timeout with an unknown variant |
+| [readded-shards](bugs/tercet-build/readded-shards.md) | Shards that were listed again denied blobs, and brought back replaced results |
 | [rejoined-shard](bugs/tercet-build/rejoined-shard.md) | Confirmed outputs were `NOT_FOUND` when a removed shard was listed again |
+| [renamed-directory](bugs/tercet-build/renamed-directory.md) | A shard whose directory was renamed left the map |
 | [reopened-log](bugs/tercet-build/reopened-log.md) | Writing to `/dev/stderr` truncated the log of a command |
 | [replica-answers](bugs/tercet-build/replica-answers.md) | Replicas reported confirmed files as missing, and one shard could stop all writes |
+| [restart-ends-node](bugs/tercet-build/restart-ends-node.md) | `restart` ended a healthy scheduler, and hung on a shard without its directory |
 | [restore-in-place](bugs/tercet-build/restore-in-place.md) | A replaced result returned after all shards were restored over their directories |
 | [restored-inode](bugs/tercet-build/restored-inode.md) | A restore returned replaced results on a file system without creation times |
 | [restored-result](bugs/tercet-build/restored-result.md) | A replaced action result returned when every shard was restored |
 | [resumed-gateway](bugs/tercet-build/resumed-gateway.md) | A gateway that resumed from a pause searched with its old list |
+| [rolled-back-shard](bugs/tercet-build/rolled-back-shard.md) | A shard that was rolled back to 0.3.0 confirmed writes that the others denied |
 | [rolling-restart](bugs/tercet-build/rolling-restart.md) | A rolling restart of shards failed every search for a new blob |
 | [search-asks-every-shard](bugs/tercet-build/search-asks-every-shard.md) | Every miss asked every shard, and one shard that was down failed them all |
 | [second-outage](bugs/tercet-build/second-outage.md) | A long action got no retry at its second outage |
 | [shard-memory](bugs/tercet-build/shard-memory.md) | A shard kept the output lists of finished jobs |
 | [shard-outage](bugs/tercet-build/shard-outage.md) | A build fails while one shard is down |
 | [sibling-group](bugs/tercet-build/sibling-group.md) | Another service's limit kept a worker's results out of the cache |
+| [silent-removal](bugs/tercet-build/silent-removal.md) | Replacing shards lost confirmed blobs |
 | [skip-cache-old-result](bugs/tercet-build/skip-cache-old-result.md) | A result that was not cached left the old one after `skip_cache_lookup` |
 | [slow-list](bugs/tercet-build/slow-list.md) | A gateway whose list takes over 2 s to read confirms no write |
 | [space-during-removal](bugs/tercet-build/space-during-removal.md) | A worker refused a job while it removed a finished job's files |
@@ -706,10 +715,13 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [text-file-busy](bugs/tercet-build/text-file-busy.md) | A tool failed with "Text file busy", and its empty output was cached |
 | [timeout-after-pause](bugs/tercet-build/timeout-after-pause.md) | A command that ended in time was reported as timed out |
 | [timeout-own-group](bugs/tercet-build/timeout-own-group.md) | A command with its own process group escaped its timeout |
+| [truncated-copy](bugs/tercet-build/truncated-copy.md) | A truncated copy was never replaced |
 | [truncated-input](bugs/tercet-build/truncated-input.md) | A command ran with an emptied input |
+| [unconfirmed-first-map](bugs/tercet-build/unconfirmed-first-map.md) | A gateway that started before the shards stopped all builds |
 | [unmounted-shard](bugs/tercet-build/unmounted-shard.md) | A shard whose disk was unmounted denied its blobs, and confirmed new ones that vanished |
 | [unreadable-blob](bugs/tercet-build/unreadable-blob.md) | A blob that the disk could not read stayed present |
 | [unstarted-command](bugs/tercet-build/unstarted-command.md) | Workers that were briefly short of descriptors failed healthy actions |
+| [unwritten-map](bugs/tercet-build/unwritten-map.md) | Confirmed blobs were missing after shards had joined a full cluster |
 | [wide-jobs](bugs/tercet-build/wide-jobs.md) | Actions with many inputs failed instead of waiting |
 
 ### timeouts

@@ -6,6 +6,7 @@ mod search;
 
 use std::{collections::HashSet, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
+use futures_util::TryFutureExt;
 use lru::LruCache;
 use parking_lot::Mutex;
 use tercet::{ByteStream, Bytes, Node, NodeId, ReplicaSet, Uri};
@@ -18,7 +19,8 @@ use crate::{
     placement::MemberChooser,
     scheduler::SchedulerRef,
     shard::{ShardRef, allow_verification, attach_map_number, open_blob},
-    uri_files::{watch_members, watch_uris},
+    shard_list::watch_shard_list,
+    uri_files::watch_members,
 };
 
 const MAX_CACHED_LOCATIONS: NonZeroUsize = NonZeroUsize::new(1 << 20).unwrap();
@@ -57,7 +59,7 @@ impl Client {
         shard_paths: Vec<PathBuf>,
         scheduler_paths: Vec<PathBuf>,
     ) -> anyhow::Result<Self> {
-        let (shard_list, schedulers) = (watch_uris(shard_paths)?, watch_members(node, scheduler_paths)?);
+        let (shard_list, schedulers) = (watch_shard_list(shard_paths).await?, watch_members(node, scheduler_paths)?);
         Ok(Self::from_members(ShardSet::connect(node, shard_list).await, schedulers))
     }
 
@@ -175,7 +177,7 @@ impl Client {
         let try_shards = || async {
             loop {
                 let (id, shard) = self.shards.choose_by_digest(digest, &refusing_ids.lock())?;
-                match write((id, shard)).await {
+                match self.shards.check_destination(id, &shard).and_then(|()| write((id, shard.clone()))).await {
                     Err(BuildError::Io(_)) if refusing_ids.lock().insert(id) => {}
                     result => return result,
                 }

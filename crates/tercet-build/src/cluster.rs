@@ -147,29 +147,33 @@ impl Process {
     /// Waits until the process has ended, and starts it again. It fails while the node's disk is unmounted.
     pub async fn restart(&mut self) -> Result<()> {
         self.child.wait().await?;
-        // A process in the empty mount point would be a new node, which replaces this one in the lists.
-        let (mount, uri_file) = (self.mount, self.directory.join(URI_FILE));
-        ensure!(
-            !spawn_blocking(move || mount.is_file_unmounted(&uri_file)).await?,
-            "the disk of {:?} is unmounted; mount it again, or restart the cluster to start a new node there",
-            self.directory
-        );
+        self.check_mount().await?;
         (self.child, self.mount) = spawn_node(&mut self.command, &self.directory, self.listener.as_ref()).await?;
         Ok(())
     }
 
     /// Starts `program` beside the process, which then hands the node over and ends. Later restarts use `program` too.
     pub async fn take_over(&mut self, program: &Path) -> Result<()> {
+        self.check_mount().await?;
         let mut command = replace_program(&self.command, program);
         command.args(self.listener.is_none().then_some("--take-over"));
         let (child, mount) = spawn_node(&mut command, &self.directory, self.listener.as_ref()).await?;
-        // Both gateways accept connections now.
-        if self.listener.is_some() {
-            _ = self.send_signal(Signal::TERM);
-        }
+        // A gateway still runs, and so does a node whose directory has been replaced. Any other has exited.
+        _ = self.send_signal(Signal::TERM);
         let mut predecessor = std::mem::replace(&mut self.child, child);
         (self.command, self.mount) = (replace_program(&self.command, program), mount);
         Ok(predecessor.wait().await.map(drop)?)
+    }
+
+    /// A process in the empty mount point would be a new node, which replaces this one in the lists.
+    async fn check_mount(&self) -> Result<()> {
+        let (mount, uri_file) = (self.mount, self.directory.join(URI_FILE));
+        ensure!(
+            !spawn_blocking(move || mount.is_file_unmounted(&uri_file)).await?,
+            "the disk of {:?} is unmounted; mount it again, or restart the cluster to start a new node there",
+            self.directory
+        );
+        Ok(())
     }
 
     async fn start(mut command: Command, directory: PathBuf, listener: Option<OwnedFd>) -> Result<Self> {

@@ -27,6 +27,8 @@ const RESERVE_BYTES: RangeInclusive<u64> = (16 << 20)..=(256 << 20);
 #[derive(Debug)]
 pub enum DiskState {
     Working,
+    /// It works, but has no space.
+    Full(BuildError),
     Failed(BuildError),
     Stalled(BuildError),
 }
@@ -56,6 +58,18 @@ impl OpenDirectory {
         match (metadata.dev(), metadata.ino()) == self.id {
             true => Ok(()),
             false => Err(io::Error::other(format!("{:?} has been unmounted or replaced", self.path))),
+        }
+    }
+
+    /// Writes and synchronizes a file. It blocks the thread.
+    pub fn probe_disk(&self) -> DiskState {
+        use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+        match self.check_identity().and_then(|()| write_probe(&self.path, 0)?.sync_all()) {
+            Ok(()) => DiskState::Working,
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge) => {
+                DiskState::Full(describe_write_error(&self.path, error))
+            }
+            Err(error) => DiskState::Failed(describe_write_error(&self.path, error)),
         }
     }
 
@@ -113,21 +127,23 @@ pub async fn check_reserve(directory: PathBuf, required_bytes: u64) -> Result<()
 /// Writes and synchronizes a file in `directory` every [`PROBE_INTERVAL`], and reports each outcome. It never returns.
 pub async fn monitor_disk(directory: Arc<OpenDirectory>, report_state: impl Fn(DiskState)) {
     loop {
-        report_probe(directory.clone().run_probe(|path| write_probe(path, 0)?.sync_all()), &report_state).await;
+        let directory = directory.clone();
+        let probe = async { run_blocking(move || Ok(directory.probe_disk())).await.unwrap_or_else(DiskState::Failed) };
+        report_probe(probe, &report_state).await;
         tokio::time::sleep(PROBE_INTERVAL).await;
     }
 }
 
-async fn report_probe(probe: impl Future<Output = Result<()>>, report_state: impl Fn(DiskState)) {
+async fn report_probe(probe: impl Future<Output = DiskState>, report_state: impl Fn(DiskState)) {
     let mut probe = pin!(probe);
-    let result = match wait_for_probe(&mut probe).await {
-        Some(result) => result,
+    let state = match wait_for_probe(&mut probe).await {
+        Some(state) => state,
         None => {
             report_state(DiskState::Stalled(describe_stall()));
             probe.await
         }
     };
-    report_state(result.map_or_else(DiskState::Failed, |()| DiskState::Working));
+    report_state(state);
 }
 
 async fn limit_probe(probe: impl Future<Output = Result<()>>) -> Result<()> {
@@ -135,7 +151,7 @@ async fn limit_probe(probe: impl Future<Output = Result<()>>) -> Result<()> {
 }
 
 /// Waits for [`PROBE_TIMEOUT`] in steps, so that a pause of this process uses up only one.
-async fn wait_for_probe(probe: impl Future<Output = Result<()>>) -> Option<Result<()>> {
+async fn wait_for_probe<T>(probe: impl Future<Output = T>) -> Option<T> {
     const STEP_COUNT: u32 = 15;
     let mut probe = pin!(probe);
     for _ in 0..STEP_COUNT {
@@ -147,8 +163,11 @@ async fn wait_for_probe(probe: impl Future<Output = Result<()>>) -> Option<Resul
 }
 
 async fn run_probe(directory: PathBuf, probe: impl FnOnce(&Path) -> io::Result<()> + Send + 'static) -> Result<()> {
-    let describe_error = |directory, error| BuildError::Io(format!("cannot write to {directory:?}: {error}"));
-    run_blocking(move || probe(&directory).map_err(|error| describe_error(directory, error))).await
+    run_blocking(move || probe(&directory).map_err(|error| describe_write_error(&directory, error))).await
+}
+
+fn describe_write_error(directory: &Path, error: io::Error) -> BuildError {
+    BuildError::Io(format!("cannot write to {directory:?}: {error}"))
 }
 
 fn write_probe(directory: &Path, required_bytes: u64) -> io::Result<File> {
@@ -195,7 +214,7 @@ mod tests {
         let probe = async {
             tokio::time::sleep(2 * PROBE_TIMEOUT).await;
             assert!(matches!(states.borrow()[..], [DiskState::Stalled(_)]));
-            Ok(())
+            DiskState::Working
         };
         report_probe(probe, |state| states.borrow_mut().push(state)).await;
         assert!(matches!(states.borrow()[..], [_, DiskState::Working]));

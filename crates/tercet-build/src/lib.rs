@@ -11,6 +11,7 @@
 //! The [`scheduler`] hands the [`worker`] a read-only reference to each [`shard`] that stores an input, and a writable
 //! one for the outputs. Blobs then flow between worker and shard, whether or not the scheduler is still alive.
 
+mod abandonment;
 mod client;
 pub mod cluster;
 mod command;
@@ -39,6 +40,7 @@ mod resources;
 pub mod role;
 pub mod scheduler;
 pub mod shard;
+mod shard_list;
 mod shard_map;
 mod shard_set;
 mod store;
@@ -52,6 +54,7 @@ use std::io::Write;
 
 use futures_util::stream::{self, Buffered, StreamExt, TryCollect, TryStreamExt};
 
+pub use abandonment::abandon_shards;
 pub use client::Client;
 pub use digest::{Digest, HashFunction};
 pub use error::{BuildError, Result};
@@ -60,7 +63,7 @@ pub use job::{Blob, Entry, EntryKind, Job, JobId, JobPath, JobResult};
 pub use placement::Key;
 pub use record::{Record, RecordCopy};
 pub use replica::{BlobCopy, ShardOptions};
-pub use shard_map::{Authority, MapVersion, ShardMap, ShardStatus};
+pub use shard_map::{Authority, MapRequirement, MapVersion, ShardMap, ShardStatus};
 pub use shard_set::ShardSet;
 
 /// The number of blobs that one job or request transfers at once.

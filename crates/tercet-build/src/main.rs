@@ -4,10 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Parser};
+use tercet::{Node, NodeId};
 use tercet_build::{
+    abandon_shards,
     cluster::{Cluster, ClusterSize, restart_nodes},
     print_line,
-    role::{DEFAULT_DRAIN_TIMEOUT, Role, watch_termination},
+    role::{DEFAULT_DRAIN_TIMEOUT, Role, load_uris, watch_termination},
 };
 use tokio::runtime::Builder;
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
@@ -27,6 +29,15 @@ enum Command {
         /// The program of the new processes [default: this one]
         #[arg(long, value_name = "FILE")]
         program: Option<PathBuf>,
+    },
+    /// Give up the files of shards whose disks are lost for good, so that the others stop waiting for them
+    Abandon {
+        /// The node ID of each shard, as the error of an undecided request names it
+        #[arg(required = true, value_name = "ID")]
+        ids: Vec<NodeId>,
+        /// The node.uri file of a remaining shard, or directories of such files
+        #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
+        shards: Vec<PathBuf>,
     },
     #[command(flatten)]
     Role(Role),
@@ -60,6 +71,12 @@ fn main() -> Result<()> {
             Command::Restart { directory, nodes, program } => {
                 restart_nodes(&directory, &nodes, &program.map_or_else(std::env::current_exe, std::path::absolute)?)
                     .await
+            }
+            Command::Abandon { ids, shards } => {
+                let node = Node::builder().start().await?;
+                let result = abandon_shards(&node, &load_uris(&shards)?, &ids).await;
+                node.shutdown().await;
+                result
             }
             Command::Role(role) => role.serve().await,
         }

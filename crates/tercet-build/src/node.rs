@@ -33,6 +33,9 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
+/// Adds the object loader, which is invalid in a node that has to start without its state directory.
+type LoaderSetter<'a> = &'a (dyn Fn(NodeBuilder) -> NodeBuilder + Sync);
+
 /// The options of a node that hosts an object.
 #[derive(Args)]
 pub struct NodeOptions {
@@ -74,16 +77,17 @@ impl ProcessOptions {
 }
 
 impl NodeOptions {
-    /// Publishes the result of `host_object` until the process stops. A node with persistent objects has a `loader`.
+    /// Publishes the result of `host_object` until the process stops. A node with persistent objects has `add_loader`.
     ///
     /// `finish_handover` runs after the last call, before a successor can use the directory.
     pub(crate) async fn serve_object<R: Remote>(
         &self,
-        loader: Option<NodeBuilder>,
+        add_loader: Option<LoaderSetter<'_>>,
         host_object: impl AsyncFnOnce(&Node) -> Result<R>,
         finish_handover: impl FnOnce(),
     ) -> Result<()> {
-        let (directory, drain_timeout, is_persistent) = (&self.directory, self.process.drain_timeout, loader.is_some());
+        let (directory, drain_timeout, is_persistent) =
+            (&self.directory, self.process.drain_timeout, add_loader.is_some());
         let termination = self.process.watch_termination()?;
         let describe_error = || format!("cannot create and lock {directory:?}");
         let lock = fs::create_dir_all(directory).and_then(|()| File::open(directory)).with_context(describe_error)?;
@@ -92,7 +96,7 @@ impl NodeOptions {
             acquire_lock(&lock, LOCK_TIMEOUT).await.with_context(describe_error)?;
         }
         let open_directory = OpenDirectory::open(directory)?;
-        let node = self.start_node(loader.unwrap_or_default(), has_predecessor).await?;
+        let node = self.start_node(add_loader.unwrap_or(&|builder| builder), has_predecessor).await?;
         // The predecessor can write to the directory until it has exited.
         acquire_lock(&lock, Duration::MAX).await.with_context(describe_error)?;
         let object = host_object(&node).await?;
@@ -127,10 +131,10 @@ impl NodeOptions {
     }
 
     /// Starts the node with the key and the port of its previous start, so that its URI stays valid.
-    async fn start_node(&self, builder: NodeBuilder, has_predecessor: bool) -> Result<Node> {
+    async fn start_node(&self, add_loader: LoaderSetter<'_>, has_predecessor: bool) -> Result<Node> {
         let key_path = self.directory.join(KEY_FILE);
         let key = NodeKey::load_or_generate(&key_path).with_context(|| format!("cannot load {key_path:?}"))?;
-        let mut builder = self.advertise.iter().cloned().fold(builder.key(key.clone()), NodeBuilder::advertise);
+        let mut builder = self.advertise.iter().cloned().fold(Node::builder().key(key.clone()), NodeBuilder::advertise);
         if let Some(name) = self.directory.file_name() {
             builder = builder.name(name.to_string_lossy());
         }
@@ -139,7 +143,7 @@ impl NodeOptions {
         }
         let start_on_port = async |port| {
             let builder = builder.clone().listen(SocketAddr::new(self.listen.ip(), port));
-            match builder.clone().state_directory(self.directory.join(STATE_DIRECTORY)).start().await {
+            match add_loader(builder.clone()).state_directory(self.directory.join(STATE_DIRECTORY)).start().await {
                 // A shard on a full or read-only disk still serves its blobs.
                 Err(error @ StartError::StateDirectory { .. }) if !has_predecessor => {
                     tracing::warn!(%error, "this process allows no takeover, and references to it end with it");

@@ -3,6 +3,12 @@
 //! The file holds [`MAGIC`], a BLAKE3 checksum, the version in little-endian order, its own [`FileId`], and the content.
 //! Releases 0.1.0 and 0.2.0 stored only the content.
 
+use std::{
+    fs::Metadata,
+    os::unix::fs::MetadataExt,
+    time::{Duration, UNIX_EPOCH},
+};
+
 use serde::{Deserialize, Serialize};
 use tercet::Bytes;
 
@@ -10,6 +16,8 @@ use crate::{Digest, file_id::FileId};
 
 /// No Protocol Buffers message starts with a zero byte, so no earlier release's file does.
 const MAGIC: &[u8; 16] = b"\0tercet record 2";
+/// Limits the time from a file's creation to its rename. A slower write has failed, since its disk counts as stalled.
+const MAX_WRITE_DURATION: Duration = Duration::from_secs(30);
 
 /// A value that a later one can replace.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +63,19 @@ impl RecordCopy {
         match file.split_first() {
             Some((1.., rest)) if !rest.starts_with(&MAGIC[1..]) => Self::Intact(Record { version: 0, content: file }),
             _ => parse_record().unwrap_or(Self::Damaged),
+        }
+    }
+
+    /// Returns this copy as a restored one if its file, which has `metadata`, has changed since the store wrote it.
+    ///
+    /// A restore over an existing file preserves the [`FileId`], and can set the modification time, but not the change time.
+    pub(crate) fn check_change_time(self, metadata: &Metadata) -> Self {
+        let write_times = [metadata.created(), metadata.modified()].into_iter().flatten();
+        let change_time = UNIX_EPOCH + Duration::from_secs(metadata.ctime().try_into().unwrap_or(0));
+        let is_changed = write_times.min().is_some_and(|write_time| change_time > write_time + MAX_WRITE_DURATION);
+        match self {
+            Self::Intact(record) if is_changed && record.version > 0 => Self::Restored(record),
+            copy => copy,
         }
     }
 

@@ -3,7 +3,12 @@
 mod membership;
 mod repair;
 
-use std::{collections::HashSet, io, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,17 +23,18 @@ use self::repair::RepairQueue;
 use crate::{
     BuildError, Digest, Key, Record, RecordCopy, Result,
     error::retry_operation,
-    shard_map::{Authority, MapVersion, ShardMap},
+    placement::COPY_COUNT,
+    shard_map::{Authority, MapRequirement, MapVersion, ShardMap},
     shard_set::{CONTACT_TIMEOUT, ShardSet},
     store::Store,
 };
 
 /// With more keys in [`State::incomplete_keys`], the shard's answers prove nothing until it restarts.
 const MAX_INCOMPLETE_KEYS: usize = 1 << 20;
-/// After this many changes of the map without a catch-up, no answer of the shard counts as a candidate's.
-const MAX_RECENT_MAPS: usize = 8;
 /// A write waits this long for the map of its caller, and for the other shards to have this shard's map.
 const MAP_TIMEOUT: Duration = CONTACT_TIMEOUT.saturating_mul(3);
+/// An acknowledgement waits this long for the map's file. Its caller then asks again.
+const STORAGE_TIMEOUT: Duration = Duration::from_millis(1500);
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What one shard has for a blob.
@@ -63,7 +69,11 @@ pub(crate) struct Replica {
     pub store: Store,
     pub shards: ShardSet,
     state: Mutex<State>,
-    /// The latest version that enough shards have, so that no client with an earlier map can decide a lookup.
+    /// The version in the store's file.
+    stored_version: watch::Sender<MapVersion>,
+    /// Whether enough shards have had this process's map, so that no write has been confirmed with one that it lacks.
+    has_current_map: watch::Sender<bool>,
+    /// The latest version that enough shards have stored, so that no client with an earlier map can decide a lookup.
     fenced_version: watch::Sender<MapVersion>,
     repairs: RepairQueue,
     is_draining: watch::Sender<bool>,
@@ -71,12 +81,19 @@ pub(crate) struct Replica {
 
 #[derive(Default)]
 struct State {
-    /// False while the directory can lack files that this shard has confirmed, since any start can follow a restore.
-    has_all_copies: bool,
-    /// The map of the latest catch-up, and each that this process has acknowledged since. It is empty before the first.
-    recent_maps: Vec<Arc<ShardMap>>,
-    /// The keys of which this shard has refused or lost a copy, or of which another has one that cannot be copied.
-    incomplete_keys: HashSet<Key>,
+    /// [`Store::count_damage`] when the directory last had each file that this shard had confirmed.
+    ///
+    /// It is `None` before that is known, since any start can follow a restore.
+    repaired_damage_count: Option<u64>,
+    /// The map of the latest catch-up.
+    caught_up_map: Option<Arc<ShardMap>>,
+    /// The latest map for which this shard has started an epoch as the only one.
+    single_copy_version: MapVersion,
+    /// Why the latest fence has not passed yet.
+    fence_failure: Option<String>,
+    /// The keys of which this shard has refused a copy, or of which another has one that cannot be copied. Each value
+    /// limits the authority of an answer.
+    incomplete_keys: HashMap<Key, Authority>,
     unconfirmed_digests: HashSet<Digest>,
 }
 
@@ -87,8 +104,10 @@ impl Replica {
         let replica = Arc::new(Self {
             node: node.clone(),
             store,
+            stored_version: watch::Sender::new(map.version()),
             shards: ShardSet::connect_on_demand(node, map),
-            state: State { has_all_copies: options.has_all_copies, ..State::default() }.into(),
+            state: State { repaired_damage_count: options.has_all_copies.then_some(0), ..State::default() }.into(),
+            has_current_map: watch::Sender::default(),
             fenced_version: watch::Sender::default(),
             repairs: RepairQueue::default(),
             is_draining: watch::Sender::default(),
@@ -123,23 +142,43 @@ impl Replica {
 
     /// Returns whether the directory certainly has each file that this shard has confirmed.
     pub fn has_all_copies(&self) -> bool {
-        self.state.lock().has_all_copies && !self.store.has_damaged_file()
+        let repaired_count = self.state.lock().repaired_damage_count;
+        repaired_count.is_some_and(|count| count == self.store.count_damage() || !self.store.has_damaged_file())
     }
 
     /// Returns this shard's map if it has `version`.
     pub fn check_map(&self, version: MapVersion) -> Result<Arc<ShardMap>> {
-        let mut state = self.state.lock();
         let map = self.shards.map();
-        if map.version() != version {
-            return Err(BuildError::StaleMap { expected: map.version().number, actual: version.number });
+        match map.version() == version {
+            true => Ok(map),
+            false => Err(BuildError::StaleMap { expected: map.version().number, actual: version.number }),
         }
-        if state.recent_maps.last().is_some_and(|last_map| last_map.version() != version) {
-            state.recent_maps.push(map.clone());
-            if state.recent_maps.len() > MAX_RECENT_MAPS {
-                state.recent_maps.clear();
+    }
+
+    /// Returns this shard's map if it has `version` and meets `requirement`.
+    pub async fn acknowledge_map(
+        &self,
+        version: MapVersion,
+        requirement: Option<MapRequirement>,
+    ) -> Result<Arc<ShardMap>> {
+        let map = self.check_map(version)?;
+        match requirement {
+            Some(MapRequirement::Content(checksum)) if checksum != map.content_checksum() => {
+                return Err(BuildError::StaleMap { expected: version.number, actual: version.number });
             }
+            Some(MapRequirement::Stored) => {
+                self.allow_single_copies();
+                self.check_map(version)?;
+                let mut stored_version = self.stored_version.subscribe();
+                if timeout(STORAGE_TIMEOUT, stored_version.wait_for(|stored| *stored == version)).await.is_err() {
+                    self.check_map(version)?;
+                    return Err(BuildError::Io("its disk has not stored the shard map; free some space there".into()));
+                }
+            }
+            Some(MapRequirement::Writable) => self.store.check_disk_state()?,
+            _ => {}
         }
-        Ok(map)
+        self.check_map(version)
     }
 
     /// Merges `other_map` into this shard's map, and returns the result.
@@ -170,32 +209,28 @@ impl Replica {
     }
 
     fn list_authorities(&self, version: MapVersion, keys: impl IntoIterator<Item = Key>) -> Result<Vec<Authority>> {
-        self.check_map(version)?;
-        let recent_maps = self.state.lock().recent_maps.clone();
+        let map = self.check_map(version)?;
+        let caught_up_map = self.state.lock().caught_up_map.clone();
+        let has_same_candidates = caught_up_map.map(|caught_up_map| map.compare_candidates(&caught_up_map));
         let compute_authority = |key: Key| {
-            let mut candidate_lists = recent_maps.iter().map(|map| map.list_candidates(key.digest()));
-            // A change of the map does not affect a key whose candidates stay the same.
-            let has_caught_up =
-                candidate_lists.next().is_some_and(|ids| candidate_lists.all(|other_ids| other_ids == ids));
+            let has_caught_up = has_same_candidates.as_ref().is_some_and(|is_same| is_same(key.digest()));
             let state = self.state.lock();
-            if state.incomplete_keys.len() >= MAX_INCOMPLETE_KEYS || state.incomplete_keys.contains(&key) {
-                Authority::None
-            } else if has_caught_up {
-                Authority::Candidate
-            } else if state.has_all_copies {
-                Authority::Local
-            } else {
-                Authority::None
-            }
+            let authority = match state.repaired_damage_count {
+                _ if state.incomplete_keys.len() >= MAX_INCOMPLETE_KEYS => Authority::None,
+                _ if has_caught_up => Authority::Candidate,
+                Some(_) => Authority::Local,
+                None => Authority::None,
+            };
+            state.incomplete_keys.get(&key).map_or(authority, |&limit| authority.min(limit))
         };
         Ok(keys.into_iter().map(compute_authority).collect())
     }
 
-    /// Makes lookups of `key` ask other shards.
-    pub fn mark_incomplete(&self, key: Key) {
+    /// Makes lookups of `key` ask other shards: this one's answers have at most `authority`.
+    pub fn mark_incomplete(&self, key: Key, authority: Authority) {
         let keys = &mut self.state.lock().incomplete_keys;
         if keys.len() < MAX_INCOMPLETE_KEYS {
-            keys.insert(key);
+            keys.entry(key).and_modify(|limit| *limit = authority.min(*limit)).or_insert(authority);
         }
     }
 
@@ -207,14 +242,26 @@ impl Replica {
         write: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         self.check_map(version)?;
+        // After a start with an outdated map, this shard and one that the fence has left out could confirm a write.
+        if version.number > 0 {
+            self.wait_for_fence(async {
+                _ = self.has_current_map.subscribe().wait_for(|&is_current| is_current).await
+            })
+            .await?;
+            self.check_map(version)?;
+        }
         let mut result = write.await;
         if let Err(BuildError::Io(_)) = result {
             match key {
                 Key::Blob(digest) if self.store.find_blobs(vec![digest]).await.is_ok_and(|found| !found.is_empty()) => {
                     result = Ok(())
                 }
-                _ => self.mark_incomplete(key),
+                _ => self.mark_incomplete(key, Authority::Local),
             }
+        }
+        if self.state.lock().caught_up_map.as_ref().is_none_or(|map| map.version() != version) {
+            // The sender can lose its disk before its repair has placed the other copy.
+            self.mark_substitute(version, key.digest())?;
         }
         // The repair for a later map can have scanned the directory before the write.
         self.check_map(version).and(result)
@@ -252,13 +299,11 @@ impl Replica {
     }
 
     async fn replicate_write(&self, map_number: u64, key: Key, record: Option<&Record>) -> Result<()> {
-        let wait_for_fence = async {
+        self.wait_for_fence(async {
             self.shards.wait_for_map(|map| map.version().number >= map_number).await;
             _ = self.fenced_version.subscribe().wait_for(|version| *version == self.shards.map().version()).await;
-        };
-        timeout(MAP_TIMEOUT, wait_for_fence).await.map_err(|_| {
-            BuildError::Unavailable(format!("too few shards have acknowledged the shard map within {MAP_TIMEOUT:?}"))
-        })?;
+        })
+        .await?;
         let version = *self.fenced_version.borrow();
         let map = self.check_map(version)?;
         match (key, record) {
@@ -273,6 +318,26 @@ impl Replica {
             self.state.lock().unconfirmed_digests.remove(&digest);
         }
         Ok(())
+    }
+
+    async fn wait_for_fence(&self, wait: impl Future<Output = ()>) -> Result<()> {
+        timeout(MAP_TIMEOUT, wait).await.map_err(|_| {
+            let cause = self.state.lock().fence_failure.as_ref().map(|cause| format!(": {cause}")).unwrap_or_default();
+            BuildError::Unavailable(format!("too few shards have the shard map after {MAP_TIMEOUT:?}{cause}"))
+        })
+    }
+
+    /// Starts an epoch if this is the only shard left, since an earlier repair can have marked it as redundant.
+    fn allow_single_copies(&self) {
+        let (mut state, map) = (self.state.lock(), self.shards.map());
+        let is_last = map.count_required_copies() < COPY_COUNT && map.active_ids() == [self.own_id()];
+        if is_last && map.count_entries() > 1 && map.version() != state.single_copy_version {
+            self.shards.update_map(|map| {
+                let new_map = map.start_epoch(self.own_id());
+                state.single_copy_version = new_map.version();
+                new_map
+            });
+        }
     }
 
     fn own_id(&self) -> NodeId {

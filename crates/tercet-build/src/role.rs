@@ -14,7 +14,9 @@ use crate::{
     persistence::{ObjectName, add_loader},
     scheduler::{LeastLoadScheduler, SchedulerRef},
     shard::{DiskShard, ShardRef},
+    shard_list::watch_shard_list,
     supervisor::supervise_command,
+    uri_files::follow_members,
     worker::{CommandWorker, WorkerRef},
 };
 pub use crate::{
@@ -92,9 +94,11 @@ impl Role {
             }
             Self::Supervisor => supervise_command().await,
             Self::Scheduler { options, shards, workers } => {
+                // Whatever can fail precedes the takeover, which ends the predecessor.
+                let (shard_list, worker_list) = (watch_shard_list(shards).await?, watch_uris(workers)?);
                 let host_scheduler = async |node: &Node| {
-                    let shards = ShardSet::connect(node, watch_uris(shards)?).await;
-                    Ok(SchedulerRef::new(node, LeastLoadScheduler::new(shards, watch_members(node, workers)?)))
+                    let shards = ShardSet::connect(node, shard_list).await;
+                    Ok(SchedulerRef::new(node, LeastLoadScheduler::new(shards, follow_members(node, worker_list))))
                 };
                 options.serve_object(None, host_scheduler, || {}).await
             }
@@ -134,5 +138,5 @@ async fn serve_shard(options: NodeOptions, repair_delay: Duration) -> Result<()>
             _ = fs::write(&handover_path, "");
         }
     };
-    options.serve_object(Some(add_loader(Node::builder(), opened_shard.clone())), host_shard, finish_handover).await
+    options.serve_object(Some(&|builder| add_loader(builder, opened_shard.clone())), host_shard, finish_handover).await
 }

@@ -232,6 +232,7 @@ impl Giver for Attempt {
             let (shard_id, shard) = self.shards.choose_by_digest(digest, &HashSet::new())?;
             homes.entry(shard_id).or_insert((shard, Vec::new())).1.push(digest);
         }
+        try_join_all(homes.iter().map(|(&id, (shard, _))| self.shards.check_destination(id, shard))).await?;
         let give_home = |(id, (shard, digests))| {
             Ok((self.create_gift(&shard, Grant::new().methods(["put", "pull"]), id)?, digests))
         };
@@ -239,10 +240,16 @@ impl Giver for Attempt {
     }
 
     async fn give_output(&self) -> Result<Gift<OutputRef>> {
-        let avoided_ids = self.output_shard_ids.lock().clone();
-        let shard = self.shards.chooser.choose_by_load(&avoided_ids).await?;
-        self.output_shard_ids.lock().push(shard.id);
-        self.open_output(shard.id, &shard.reference)
+        let mut backoff = Backoff::default();
+        loop {
+            let avoided_ids = self.output_shard_ids.lock().clone();
+            let shard = self.shards.chooser.choose_by_load(&avoided_ids).await?;
+            self.output_shard_ids.lock().push(shard.id);
+            match self.shards.check_destination(shard.id, &shard.reference).await {
+                Ok(()) => return self.open_output(shard.id, &shard.reference),
+                Err(error) => backoff.wait_after(error.into_remote()).await?,
+            }
+        }
     }
 
     async fn give_output_with_space(&self, size: u64) -> Result<Gift<OutputRef>> {
@@ -253,7 +260,9 @@ impl Giver for Attempt {
                 && let Ok(shard) = get_member(self.shards.members(), id)
             {
                 self.output_shard_ids.lock().push(id);
-                if abandon_if_suspect(&shard, shard.check_space(size)).await.is_ok() {
+                if abandon_if_suspect(&shard, shard.check_space(size)).await.is_ok()
+                    && self.shards.check_destination(id, &shard).await.is_ok()
+                {
                     return self.open_output(id, &shard);
                 }
             }

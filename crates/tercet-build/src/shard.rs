@@ -15,8 +15,9 @@ use tokio::sync::{Semaphore, SetOnce};
 use tokio_util::sync::DropGuard;
 
 use crate::{
-    Authority, Blob, BlobCopy, BuildError, Digest, JobId, JobResult, Key, MapVersion, Record, RecordCopy, Result,
-    ShardMap, ShardOptions, large_blobs::LargeBlobs, persistence::ObjectName, replica::Replica, store::Store,
+    Authority, Blob, BlobCopy, BuildError, Digest, JobId, JobResult, Key, MapRequirement, MapVersion, Record,
+    RecordCopy, Result, ShardMap, ShardOptions, large_blobs::LargeBlobs, persistence::ObjectName, replica::Replica,
+    store::Store,
 };
 
 /// A result is kept for this long, for a client that has yet to notice the failure of its scheduler.
@@ -30,6 +31,8 @@ const WORKER_RETURN_TIMEOUT: Duration = Duration::from_secs(6);
 /// The timeout of a call that verifies a whole blob is this, plus the time for that at [`MIN_VERIFIED_BYTES_PER_SECOND`].
 const MIN_GET_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_VERIFIED_BYTES_PER_SECOND: u64 = 10 << 20;
+/// Limits the wait for one shard's repair, which can copy all its files.
+pub(crate) const REPAIR_TIMEOUT: Duration = Duration::from_hours(24);
 /// The metadata of a write that names the number of the caller's shard map.
 const MAP_NUMBER_KEY: &str = "shard-map";
 
@@ -74,8 +77,10 @@ pub trait Shard {
     ) -> Result<(), BuildError>;
     /// Makes lookups of `key` ask every shard, unless this one has at least `record_version`.
     async fn mark_record(&self, version: MapVersion, key: Digest, record_version: u64) -> Result<(), BuildError>;
-    /// Returns [`ShardMap::count_replicated_shards`] of this shard's map.
-    async fn check_map(&self, version: MapVersion) -> Result<usize, BuildError>;
+    /// Makes this shard include `digest` in its next repair for any shard, since a copy of it is on no candidate.
+    async fn mark_substitute(&self, version: MapVersion, digest: Digest) -> Result<(), BuildError>;
+    /// Returns [`ShardMap::count_replicated_shards`] of this shard's map, if that meets `requirement`.
+    async fn check_map(&self, version: MapVersion, requirement: Option<MapRequirement>) -> Result<usize, BuildError>;
     /// Returns whether this shard has no blob and no record.
     async fn is_empty(&self) -> Result<bool, BuildError>;
     /// Merges `map` into this shard's, and returns the result.
@@ -260,7 +265,7 @@ impl Shard for DiskShard {
             if !is_repair {
                 self.store.write_record(key, record).await?;
             } else if !self.store.repair_record(key, record).await? {
-                self.replica.mark_incomplete(Key::Record(key));
+                self.replica.mark_incomplete(Key::Record(key), Authority::None);
             }
             Ok(())
         };
@@ -270,15 +275,19 @@ impl Shard for DiskShard {
     async fn mark_record(&self, version: MapVersion, key: Digest, record_version: u64) -> Result<()> {
         let mark = async {
             if self.store.read_record(key).await?.as_record().is_none_or(|record| record.version < record_version) {
-                self.replica.mark_incomplete(Key::Record(key));
+                self.replica.mark_incomplete(Key::Record(key), Authority::None);
             }
             Ok(())
         };
         self.replica.store_copy(version, Key::Record(key), mark).await
     }
 
-    async fn check_map(&self, version: MapVersion) -> Result<usize> {
-        Ok(self.replica.check_map(version)?.count_replicated_shards())
+    async fn mark_substitute(&self, version: MapVersion, digest: Digest) -> Result<()> {
+        self.replica.mark_substitute(version, digest)
+    }
+
+    async fn check_map(&self, version: MapVersion, requirement: Option<MapRequirement>) -> Result<usize> {
+        Ok(self.replica.acknowledge_map(version, requirement).await?.count_replicated_shards())
     }
 
     async fn is_empty(&self) -> Result<bool> {

@@ -1,10 +1,15 @@
 //! One node's copy of the shard map, with connections to the shards.
 
-use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
 
-use futures_util::{StreamExt, future::join_all, stream};
-use rand::seq::IndexedRandom;
-use tercet::{Node, NodeId, ReplicaSet, Uri};
+use futures_util::stream;
+use parking_lot::Mutex;
+use tercet::{Node, NodeId, ObjectId, Remote, ReplicaSet, Uri};
 use tokio::{
     sync::{Semaphore, watch},
     time::{sleep, timeout},
@@ -18,14 +23,14 @@ use crate::{
     member::{abandon_if_suspect, get_member, wait_for_member},
     placement::{MemberChooser, rank_shards},
     shard::ShardRef,
-    shard_map::{ShardMap, ShardStatus},
+    shard_list::ListFollower,
+    shard_map::{MapRequirement, ShardMap},
 };
 
-/// The interval at which a client or scheduler applies its list, and compares its map with a shard's.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// A shard that takes longer to connect, or for a call that needs no disk, is tried again later.
 pub(crate) const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
-const CONCURRENT_CONTACTS: usize = 32;
+pub(crate) const NO_MAP_MESSAGE: &str = "this process knows no active shard. Start a shard of its --shards list; \
+    before the cluster has a shard map, start all of them or delete the others' files";
 /// Each of the calls that a change of the map has failed would otherwise send the whole map.
 const CONCURRENT_EXCHANGES: usize = 8;
 
@@ -38,21 +43,18 @@ pub struct ShardSet {
     pool: Option<Arc<ConnectionPool>>,
     map: watch::Sender<Arc<ShardMap>>,
     exchange_permits: Arc<Semaphore>,
-    /// Ends the task of [`Self::follow_list`] when the last clone is dropped.
+    /// The latest object of each shard that has passed [`Self::check_destination`].
+    checked_objects: Arc<Mutex<HashMap<NodeId, ObjectId>>>,
+    /// Ends the task of the [`ListFollower`] when the last clone is dropped.
     _task_guard: Option<Arc<DropGuard>>,
 }
 
 impl ShardSet {
     /// Gets the map from one of the shards in `list`, or else creates it. Each later change of `list` changes the map.
     pub async fn connect(node: &Node, list: watch::Receiver<Vec<Uri>>) -> Self {
-        let uris = list.borrow().clone();
-        let map = find_first_map(node, &uris, false).await;
-        let (shards, stop_token) = (Self::new(node, map), CancellationToken::new());
-        let pending_uris = shards.add_shards(node, uris.clone()).await;
-        join_all(shards.map().active_ids().iter().map(|&id| shards.wait_for_shard(id))).await;
-        shards.refresh_map().await;
-        let follow_list = shards.clone().follow_list(node.clone(), list, uris, pending_uris);
-        tokio::spawn(stop_token.clone().run_until_cancelled_owned(follow_list));
+        let (shards, stop_token) = (Self::new(node), CancellationToken::new());
+        let follower = ListFollower::start(node, shards.clone(), list).await;
+        tokio::spawn(stop_token.clone().run_until_cancelled_owned(follower.follow_list()));
         Self { _task_guard: Some(stop_token.drop_guard().into()), ..shards }
     }
 
@@ -63,21 +65,19 @@ impl ShardSet {
             pool: Some(ConnectionPool::new(node).into()),
             map: watch::Sender::new(map.into()),
             exchange_permits: Semaphore::new(CONCURRENT_EXCHANGES).into(),
+            checked_objects: Arc::default(),
             _task_guard: None,
         }
     }
 
-    fn new(node: &Node, map: ShardMap) -> Self {
-        let list_uris = |map: &ShardMap| Vec::from_iter(map.list_uris().cloned());
-        let members = ReplicaSet::new(node, list_uris(&map));
-        let (map, receiver) = watch::channel(Arc::new(map));
-        members.follow_uris(stream::unfold(receiver, move |mut receiver| async move {
+    fn new(node: &Node) -> Self {
+        let shards = Self { pool: None, ..Self::connect_on_demand(node, ShardMap::default()) };
+        shards.members().follow_uris(stream::unfold(shards.map.subscribe(), move |mut receiver| async move {
             receiver.changed().await.ok()?;
-            let uris = list_uris(&receiver.borrow_and_update());
+            let uris = Vec::from_iter(receiver.borrow_and_update().list_uris().cloned());
             Some((uris, receiver))
         }));
-        let exchange_permits = Semaphore::new(CONCURRENT_EXCHANGES).into();
-        Self { chooser: MemberChooser::new(members), pool: None, map, exchange_permits, _task_guard: None }
+        shards
     }
 
     /// Returns the latest map that this node has seen.
@@ -141,7 +141,9 @@ impl ShardSet {
     pub(crate) async fn synchronize_map(&self, id: NodeId) -> Result<()> {
         let _permit = self.exchange_permits.acquire().await;
         let (shard, map) = (self.connect_shard(id).await?, self.map());
-        match shard.check_map(map.version()).timeout(CONTACT_TIMEOUT).await? {
+        let requirement = Some(MapRequirement::Content(map.content_checksum()));
+        match shard.check_map(map.version(), requirement).timeout(CONTACT_TIMEOUT).await? {
+            // Release 0.4.0 does not compare the content.
             Ok(replicated_count) if replicated_count == map.count_replicated_shards() => {}
             _ => {
                 let other_map = abandon_if_suspect(&shard, shard.exchange_map(ShardMap::clone(&map))).await?;
@@ -177,110 +179,30 @@ impl ShardSet {
                 rank => failed_shards.push((rank, (id, shard))),
             }
         }
-        let describe_error = || BuildError::Unavailable(format!("no shard that can store {digest} is healthy"));
+        let describe_error = || match self.map().active_ids() {
+            [] => BuildError::Unavailable(NO_MAP_MESSAGE.into()),
+            _ => BuildError::Unavailable(format!("no shard that can store {digest} is healthy")),
+        };
         Ok(failed_shards.into_iter().min_by_key(|(rank, _)| *rank).ok_or_else(describe_error)?.1)
     }
 
-    /// Applies each change of `list` once. A list that is stale or unreadable therefore only delays a change.
-    async fn follow_list(
-        self,
-        node: Node,
-        list: watch::Receiver<Vec<Uri>>,
-        mut uris: Vec<Uri>,
-        mut pending_uris: Vec<Uri>,
-    ) {
-        loop {
-            sleep(REFRESH_INTERVAL).await;
-            let previous_uris = std::mem::replace(&mut uris, list.borrow().clone());
-            if self.map().version().number == 0 {
-                let new_map = find_first_map(&node, &uris, true).await;
-                self.update_map(|map| if map.version().number == 0 { new_map } else { map.merge_changes(&new_map) });
-                pending_uris = uris.clone();
-                continue;
-            }
-            pending_uris.retain(|uri| uris.contains(uri));
-            pending_uris.extend(uris.iter().filter(|uri| !previous_uris.contains(uri)).cloned());
-            pending_uris = self.add_shards(&node, pending_uris).await;
-            let ids = HashSet::<_>::from_iter(uris.iter().map(Uri::node_id));
-            for id in previous_uris.iter().map(Uri::node_id).filter(|id| !ids.contains(id)) {
-                self.update_map(|map| map.change_status(id, ShardStatus::Removed));
-            }
-            self.refresh_map().await;
+    /// Fails with [`BuildError::Io`] if `shard` has been rolled back to release 0.3.0, which confirms a single copy.
+    pub(crate) async fn check_destination(&self, id: NodeId, shard: &ShardRef) -> Result<()> {
+        let (version, object_id) = (self.map().version(), shard.object_id());
+        if version.number == 0 || object_id.is_some() && self.checked_objects.lock().get(&id) == object_id.as_ref() {
+            return Ok(());
         }
-    }
-
-    /// Adds those of `uris` whose shards answer, and returns the others.
-    async fn add_shards(&self, node: &Node, mut uris: Vec<Uri>) -> Vec<Uri> {
-        let map = self.map();
-        uris.retain(|uri| !map.has_uri(uri));
-        let maps = stream::iter(uris.clone()).map(|uri| fetch_map(node, uri)).buffered(CONCURRENT_CONTACTS);
-        let (mut new_uris, mut pending_uris) = (Vec::new(), Vec::new());
-        for (uri, other_map) in uris.into_iter().zip(maps.collect::<Vec<_>>().await) {
-            match other_map {
-                Contact::Map(other_map) => {
-                    self.update_map(|map| map.merge_changes(&other_map));
-                    new_uris.push(uri);
+        let check_map = async {
+            match shard.check_map(version, None).await {
+                Err(error) if is_unsupported(&error) => {
+                    self.chooser.record_failure(id);
+                    Ok(Err(BuildError::Io(format!("shard {id} runs release 0.3.0, which stores no second copy"))))
                 }
-                Contact::OldRelease | Contact::Failed => pending_uris.push(uri),
+                result => result.map(|_| Ok(())),
             }
-        }
-        if !new_uris.is_empty() {
-            let empty_ids = join_all(new_uris.iter().map(|uri| find_empty_shard(node, uri))).await;
-            let empty_ids = Vec::from_iter(empty_ids.into_iter().flatten());
-            self.update_map(|map| map.add_shards(&new_uris, &empty_ids));
-        }
-        pending_uris
-    }
-
-    /// Synchronizes the map with one active shard, and with each that has returned and may have lost its map.
-    async fn refresh_map(&self) {
-        let (map, is_healthy) = (self.map(), |id: &NodeId| get_member(self.members(), *id).is_ok());
-        let active_id =
-            Vec::from_iter(map.active_ids().iter().copied().filter(is_healthy)).choose(&mut rand::rng()).copied();
-        let ids = map.list_ids(ShardStatus::Down).filter(is_healthy).chain(active_id);
-        join_all(ids.map(|id| self.synchronize_map(id))).await;
-    }
-}
-
-/// The result of asking a shard for its map.
-enum Contact {
-    Map(ShardMap),
-    /// The shard runs release 0.3.0 or an earlier one.
-    OldRelease,
-    Failed,
-}
-
-/// Returns the map of any of the shards of `uris`, or else creates it.
-///
-/// A shard of an old release would block each write with a map. The result is therefore provisional if one answers, or
-/// if `is_upgrading` and a shard does not.
-async fn find_first_map(node: &Node, uris: &[Uri], is_upgrading: bool) -> ShardMap {
-    let mut contacts =
-        stream::iter(uris.to_vec()).map(|uri| fetch_map(node, uri)).buffer_unordered(CONCURRENT_CONTACTS);
-    let mut is_provisional = false;
-    while let Some(contact) = contacts.next().await {
-        match contact {
-            Contact::Map(map) if map.version().number > 0 => return map,
-            Contact::Map(_) => {}
-            Contact::OldRelease => is_provisional = true,
-            Contact::Failed => is_provisional |= is_upgrading,
-        }
-    }
-    // The first map also has the shards that do not answer, since they can hold files of an earlier release.
-    if is_provisional { ShardMap::create_provisional(uris) } else { ShardMap::default().add_shards(uris, &[]) }
-}
-
-/// Returns the ID of the shard of `uri` if it certainly has no file.
-async fn find_empty_shard(node: &Node, uri: &Uri) -> Option<NodeId> {
-    let ask = async { node.connect::<ShardRef>(uri).await.ok()?.is_empty().await.ok()?.ok() };
-    timeout(CONTACT_TIMEOUT, ask).await.ok()??.then(|| uri.node_id())
-}
-
-async fn fetch_map(node: &Node, uri: Uri) -> Contact {
-    let fetch = async { Some(node.connect::<ShardRef>(&uri).await.ok()?.exchange_map(ShardMap::default()).await) };
-    match timeout(CONTACT_TIMEOUT, fetch).await {
-        Ok(Some(Ok(Ok(map)))) => Contact::Map(map),
-        Ok(Some(Err(error))) if is_unsupported(&error) => Contact::OldRelease,
-        _ => Contact::Failed,
+        };
+        abandon_if_suspect(shard, check_map).await?;
+        self.checked_objects.lock().extend(object_id.map(|object_id| (id, object_id)));
+        Ok(())
     }
 }

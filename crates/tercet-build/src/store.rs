@@ -3,7 +3,7 @@
 use std::{
     collections::HashSet,
     fs::{self, File},
-    io::{self, Read},
+    io::{self, Read, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
@@ -31,6 +31,10 @@ const SHA256_PREFIX: &str = "sha256-";
 const RECORD_EXTENSION: &str = "record";
 /// The file of the shard map.
 const MAP_FILE: &str = "node.map";
+/// Holds the space for the next map, so that shards can join a cluster whose disks are full.
+const MAP_RESERVE_FILE: &str = "node.map.reserve";
+/// A map of a thousand shards fits.
+const MAP_RESERVE_BYTES: usize = 256 << 10;
 
 /// Runs all writes. On a stalled disk they block its threads, and leave those of the reads.
 static WRITE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("the runtime for writes starts"));
@@ -45,11 +49,13 @@ pub struct Store {
     rename_lock: Arc<Mutex<()>>,
     /// The files that were found to be unreadable, corrupt or out of date. They count as absent until a write.
     damaged_paths: Arc<Mutex<HashSet<PathBuf>>>,
-    /// Changes when a blob is found to be damaged.
-    damage: watch::Sender<()>,
+    /// The number of blobs that were found to be damaged.
+    damage: watch::Sender<u64>,
     reads: Arc<ReadMonitor>,
     /// While it is set, writes fail at once, so that they go to other shards.
     is_stalled: watch::Sender<bool>,
+    /// The error of the latest probe of the disk, unless it was a lack of space.
+    disk_failure: Arc<Mutex<Option<String>>>,
 }
 
 impl Store {
@@ -79,6 +85,7 @@ impl Store {
             damage: watch::Sender::default(),
             reads: Arc::default(),
             is_stalled: watch::Sender::new(false),
+            disk_failure: Arc::default(),
         })
     }
 
@@ -86,12 +93,23 @@ impl Store {
     pub async fn report_health(self, node: Node) {
         let report_state = |state| {
             self.is_stalled.send_replace(matches!(state, DiskState::Stalled(_)));
+            *self.disk_failure.lock() = match &state {
+                DiskState::Working | DiskState::Full(_) => None,
+                DiskState::Failed(error) | DiskState::Stalled(error) => Some(error.to_string()),
+            };
             node.set_unavailable(match state {
                 DiskState::Working => self.reads.find_stall(),
-                DiskState::Failed(error) | DiskState::Stalled(error) => Some(format!("cannot store blobs: {error}")),
+                DiskState::Full(error) | DiskState::Failed(error) | DiskState::Stalled(error) => {
+                    Some(format!("cannot store blobs: {error}"))
+                }
             });
         };
         monitor_disk(self.directory.clone(), report_state).await
+    }
+
+    /// Fails if the latest probe has found the disk to be failed, read-only or stalled.
+    pub fn check_disk_state(&self) -> Result<()> {
+        self.disk_failure.lock().clone().map_or(Ok(()), |error| Err(BuildError::Io(error)))
     }
 
     /// Fails unless the disk can take `size` more bytes.
@@ -109,14 +127,45 @@ impl Store {
 
     /// Replaces the content of [`MAP_FILE`] durably.
     pub async fn write_map_file(&self, content: String) -> Result<()> {
-        let (store, path) = (self.clone(), self.directory.path.join(MAP_FILE));
-        let encode_file = move |_: &File| Ok(tercet::Bytes::from(content).into());
-        self.abandon_if_stalled(async move { store.write_file(path, encode_file, |_| Ok(true)).await }).await
+        let (store, content) = (self.clone(), tercet::Bytes::from(content));
+        self.abandon_if_stalled(async move {
+            let [path, reserve_path] = [MAP_FILE, MAP_RESERVE_FILE].map(|name| store.directory.path.join(name));
+            let write_map = || {
+                let content = content.clone();
+                store.write_file(path.clone(), move |_| Ok(content.into()), |_| Ok(true))
+            };
+            if let Err(error) = write_map().await {
+                let reserve_path = reserve_path.clone();
+                store.access_files(move || fs::remove_file(reserve_path).map_err(|_| error)).await?;
+                write_map().await?;
+            }
+            store.reserve_map_space().await;
+            Ok(())
+        })
+        .await
     }
 
-    /// Returns a receiver that is notified when a blob is found to be damaged.
-    pub fn subscribe_to_damage(&self) -> watch::Receiver<()> {
+    /// Extends [`MAP_RESERVE_FILE`] as far as the disk allows.
+    async fn reserve_map_space(&self) {
+        let path = self.directory.path.join(MAP_RESERVE_FILE);
+        let extend_file = move || {
+            let mut file = File::options().create(true).append(true).open(path)?;
+            // A file system can compress zeros.
+            let mut content = vec![0; MAP_RESERVE_BYTES.saturating_sub(file.metadata()?.len() as usize)];
+            rand::fill(&mut content[..]);
+            Ok(file.write_all(&content)?)
+        };
+        _ = self.access_files(extend_file).await;
+    }
+
+    /// Returns a receiver of [`Self::count_damage`].
+    pub fn subscribe_to_damage(&self) -> watch::Receiver<u64> {
         self.damage.subscribe()
+    }
+
+    /// Returns the number of blobs that this process has found to be damaged.
+    pub fn count_damage(&self) -> u64 {
+        *self.damage.borrow()
     }
 
     /// Returns whether this process has found the blob `digest` to be damaged, and has not stored it since.
@@ -150,18 +199,17 @@ impl Store {
 
     /// Returns the blobs and records whose hashes satisfy `is_selected`. Dropping the future ends the scan.
     pub async fn list_files(&self, is_selected: impl Fn(Digest) -> bool + Send + 'static) -> Result<Vec<Key>> {
-        let (directory, token) = (self.directory.clone(), CancellationToken::new());
+        let (store, token) = (self.clone(), CancellationToken::new());
         let _cancel_guard = token.clone().drop_guard();
         self.access_files(move || {
             let mut keys = Vec::new();
-            for entry in directory.path.read_dir()?.take_while(|_| !token.is_cancelled()) {
+            for entry in store.directory.path.read_dir()?.take_while(|_| !token.is_cancelled()) {
                 let entry = entry?;
                 match entry.file_name().to_str().and_then(parse_file_name).filter(|key| is_selected(key.digest())) {
-                    Some(Key::Blob(digest)) => match entry.path().metadata() {
-                        Ok(metadata) => keys.push(Key::Blob(Digest { size: metadata.len(), ..digest })),
-                        Err(error) if error.kind() == io::ErrorKind::NotFound || is_media_error(&error) => {}
-                        Err(error) => return Err(error.into()),
-                    },
+                    Some(Key::Blob(digest)) => {
+                        let metadata = store.read_blob_metadata(&entry.path())?;
+                        keys.extend(metadata.map(|metadata| Key::Blob(Digest { size: metadata.len(), ..digest })));
+                    }
                     key => keys.extend(key),
                 }
             }
@@ -180,22 +228,15 @@ impl Store {
     ///
     /// A corrupt or unreadable blob is reported as missing, so that the client uploads or builds it again.
     pub async fn read_blob(&self, digest: Digest, offset: u64) -> Result<ByteStream> {
-        let (store, path) = (self.clone(), self.locate_file(digest));
+        let store = self.clone();
         let options = FileOptions::new().range(offset.min(digest.size)..digest.size);
         let verify_file = move || {
             let Some(inode) = store.inspect_blob(digest)? else { return Err(BuildError::Missing(vec![digest])) };
-            match File::open(&path).and_then(|file| Ok((Digest::hash_reader(digest.function, &file)?, file))) {
-                Ok((actual_digest, file)) if actual_digest == digest => {
-                    store.damaged_paths.lock().remove(&path);
-                    // The receiver cannot verify a range, so its stream must detect a change of this file.
-                    return Ok((offset > 0).then(|| options.create_stream(file)).transpose()?);
-                }
-                Ok(_) => store.discard_blob(path, inode, None),
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) if is_file_unreadable(&error) => store.discard_blob(path, inode, Some(error)),
-                Err(error) => return Err(error.into()),
-            }
-            Err(BuildError::Missing(vec![digest]))
+            let is_intact = |(actual_digest, _): &(Digest, File)| *actual_digest == digest;
+            let (_, file) =
+                store.verify_blob_file(digest, inode)?.filter(is_intact).ok_or(BuildError::Missing(vec![digest]))?;
+            // The receiver cannot verify a range, so its stream must detect a change of this file.
+            Ok((offset > 0).then(|| options.create_stream(file)).transpose()?)
         };
         match self.access_files(verify_file).await? {
             Some(range_stream) => Ok(range_stream),
@@ -229,11 +270,7 @@ impl Store {
     /// Returns the error for a blob whose file `inode` is corrupt, or has failed with `read_error`.
     pub async fn reject_blob(&self, digest: Digest, inode: u64, read_error: Option<io::Error>) -> BuildError {
         let (store, path) = (self.clone(), self.locate_file(digest));
-        let discard_file = move || match read_error {
-            Some(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            Some(error) if !is_file_unreadable(&error) => Err(error.into()),
-            read_error => Ok(read_error).map(|read_error| store.discard_blob(path, inode, read_error)),
-        };
+        let discard_file = move || Ok(store.discard_blob(path, inode, read_error)?);
         self.access_files(discard_file).await.err().unwrap_or(BuildError::Missing(vec![digest]))
     }
 
@@ -273,7 +310,7 @@ impl Store {
     /// Returns the record of `key`.
     pub async fn read_record(&self, key: Digest) -> Result<RecordCopy> {
         let (store, path) = (self.clone(), self.locate_record(key));
-        self.access_files(move || match store.reads.watch_read(|| load_record(key, &path))? {
+        self.access_files(move || match store.reads.watch_read(|| store.load_record(key, &path))? {
             copy if !copy.has_version() && store.damaged_paths.lock().contains(&path) => Ok(RecordCopy::Absent),
             copy => Ok(copy),
         })
@@ -284,8 +321,10 @@ impl Store {
     pub async fn write_record(&self, key: Digest, record: Record) -> Result<()> {
         let (store, path, version) = (self.clone(), self.locate_record(key), record.version);
         let encode_record = move |file: &File| Ok(record.encode_file(key, read_file_id(file)?).into());
-        let is_replaceable =
-            move |path: &Path| Ok(load_record(key, path)?.as_record().is_none_or(|stored| stored.version <= version));
+        let reader = self.clone();
+        let is_replaceable = move |path: &Path| {
+            Ok(reader.load_record(key, path)?.as_record().is_none_or(|stored| stored.version <= version))
+        };
         self.abandon_if_stalled(async move { store.write_file(path, encode_record, is_replaceable).await }).await
     }
 
@@ -301,7 +340,8 @@ impl Store {
         }
         let (store, path, new_record) = (self.clone(), self.locate_record(key), record.clone());
         let encode_record = move |file: &File| Ok(new_record.encode_file(key, read_file_id(file)?).into());
-        let is_replaceable = move |path: &Path| Ok(load_record(key, path)?.is_replaced_by(&record));
+        let reader = self.clone();
+        let is_replaceable = move |path: &Path| Ok(reader.load_record(key, path)?.is_replaced_by(&record));
         self.abandon_if_stalled(async move { store.write_file(path, encode_record, is_replaceable).await }).await?;
         Ok(true)
     }
@@ -310,7 +350,7 @@ impl Store {
     pub async fn discard_record(&self, key: Digest, version: u64) -> Result<()> {
         let (store, path) = (self.clone(), self.locate_record(key));
         let discard_copy = move || {
-            let (_lock, copy) = (store.rename_lock.lock(), load_record(key, &path)?);
+            let (_lock, copy) = (store.rename_lock.lock(), store.load_record(key, &path)?);
             let is_obsolete =
                 copy != RecordCopy::Absent && copy.as_record().is_none_or(|stored| stored.version < version);
             // A copy with a version hides no later one.
@@ -365,23 +405,79 @@ impl Store {
 
     /// Returns the inode of the blob `digest`, if a file has its name and size.
     fn inspect_blob(&self, digest: Digest) -> io::Result<Option<u64>> {
-        match self.reads.watch_read(|| self.locate_file(digest).metadata()) {
-            Ok(metadata) => Ok((metadata.len() == digest.size).then(|| metadata.ino())),
-            Err(error) if error.kind() == io::ErrorKind::NotFound || is_media_error(&error) => Ok(None),
-            Err(error) => Err(error),
+        let Some(metadata) = self.read_blob_metadata(&self.locate_file(digest))? else { return Ok(None) };
+        if metadata.len() == digest.size {
+            return Ok(Some(metadata.ino()));
+        }
+        // Either the file or the request has the wrong size.
+        self.verify_blob_file(digest, metadata.ino()).map(|_| None)
+    }
+
+    fn read_blob_metadata(&self, path: &Path) -> io::Result<Option<fs::Metadata>> {
+        match self.reads.watch_read(|| path.metadata()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) if is_media_error(&error) => {
+                self.record_damage(path.into(), Some(self.check_file_error(error)?));
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// Returns the file with the name of `digest`, and its actual digest. It discards one whose content has another hash.
+    fn verify_blob_file(&self, digest: Digest, inode: u64) -> io::Result<Option<(Digest, File)>> {
+        let path = self.locate_file(digest);
+        match File::open(&path).and_then(|file| Ok((Digest::hash_reader(digest.function, &file)?, file))) {
+            Ok((actual_digest, file)) if actual_digest.hash == digest.hash => {
+                self.damaged_paths.lock().remove(&path);
+                Ok(Some((actual_digest, file)))
+            }
+            result => self.discard_blob(path, inode, result.err()).map(|()| None),
         }
     }
 
     /// Stops reporting `path`, unless an upload has replaced `inode` there. After a `read_error`, the file is kept.
-    fn discard_blob(&self, path: PathBuf, inode: u64, read_error: Option<io::Error>) {
-        let _lock = self.rename_lock.lock();
+    fn discard_blob(&self, path: PathBuf, inode: u64, read_error: Option<io::Error>) -> io::Result<()> {
+        if read_error.as_ref().is_some_and(|error| error.kind() == io::ErrorKind::NotFound) {
+            return Ok(());
+        }
+        let read_error = read_error.map(|error| self.check_file_error(error)).transpose()?;
+        let (_lock, is_corrupt) = (self.rename_lock.lock(), read_error.is_none());
         if path.metadata().is_ok_and(|metadata| metadata.ino() == inode) {
-            tracing::warn!(?path, ?read_error, "a blob cannot be read or does not match its digest");
-            self.damaged_paths.lock().insert(path.clone());
-            if read_error.is_none() {
+            self.record_damage(path.clone(), read_error);
+            if is_corrupt {
                 _ = fs::remove_file(path);
             }
-            self.damage.send_replace(());
+        }
+        Ok(())
+    }
+
+    fn record_damage(&self, path: PathBuf, read_error: Option<io::Error>) {
+        let mut damaged_paths = self.damaged_paths.lock();
+        if !damaged_paths.contains(&path) {
+            tracing::warn!(?path, ?read_error, "a blob cannot be read or does not match its digest");
+            damaged_paths.insert(path);
+            self.damage.send_modify(|count| *count += 1);
+        }
+    }
+
+    /// Returns `Ok(error)` if one file is at fault. A disk that fails as a whole says nothing about its files.
+    fn check_file_error(&self, error: io::Error) -> io::Result<io::Error> {
+        let is_disk_failed = || matches!(self.directory.probe_disk(), DiskState::Failed(_));
+        if !is_file_unreadable(&error) || is_media_error(&error) && is_disk_failed() { Err(error) } else { Ok(error) }
+    }
+
+    fn load_record(&self, key: Digest, path: &Path) -> io::Result<RecordCopy> {
+        let decode_file = |mut file: File| {
+            let mut content = Vec::new();
+            file.read_to_end(&mut content)?;
+            let copy = RecordCopy::decode_file(key, read_file_id(&file)?, content.into());
+            Ok::<_, io::Error>(copy.check_change_time(&file.metadata()?))
+        };
+        match File::open(path).and_then(decode_file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(RecordCopy::Absent),
+            Err(error) => self.check_file_error(error).map(|_| RecordCopy::Damaged),
+            copy => copy,
         }
     }
 
@@ -404,13 +500,10 @@ impl Store {
         operation: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let directory = self.directory.clone();
-        // The files of a failed disk count as damaged, so that other shards take them.
-        let check_directory =
-            move || directory.check_identity().or_else(|error| is_media_error(&error).then_some(()).ok_or(error));
         run_blocking(move || {
-            check_directory()?;
+            directory.check_identity()?;
             let result = operation();
-            check_directory()?;
+            directory.check_identity()?;
             result
         })
         .await
@@ -453,19 +546,6 @@ fn is_upload_name(name: &str) -> bool {
     let is_random =
         |suffix: &str| suffix.len() == UPLOAD_SUFFIX_LENGTH && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric());
     name.strip_prefix(UPLOAD_PREFIX).is_some_and(is_random)
-}
-
-fn load_record(key: Digest, path: &Path) -> io::Result<RecordCopy> {
-    let decode_file = |mut file: File| {
-        let mut content = Vec::new();
-        file.read_to_end(&mut content)?;
-        Ok(RecordCopy::decode_file(key, read_file_id(&file)?, content.into()))
-    };
-    match File::open(path).and_then(decode_file) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(RecordCopy::Absent),
-        Err(error) if is_file_unreadable(&error) => Ok(RecordCopy::Damaged),
-        result => result,
-    }
 }
 
 /// Returns whether the disk or the file system reports damaged data.

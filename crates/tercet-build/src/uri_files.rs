@@ -27,20 +27,35 @@ pub fn load_uris(paths: &[PathBuf]) -> Result<Vec<Uri>> {
 
 /// Returns a set that follows the URIs in `paths`. It keeps a member while its file or directory cannot be read.
 pub fn watch_members<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<ReplicaSet<R>> {
-    let list = watch_uris(paths)?;
+    Ok(follow_members(node, watch_uris(paths)?))
+}
+
+/// Returns a set that follows `list`.
+pub fn follow_members<R: Remote>(node: &Node, list: watch::Receiver<Vec<Uri>>) -> ReplicaSet<R> {
     let members = ReplicaSet::new(node, list.borrow().clone());
     members.follow_uris(stream::unfold(list, |mut list| async move {
         list.changed().await.ok()?;
         let uris = list.borrow_and_update().clone();
         Some((uris, list))
     }));
-    Ok(members)
+    members
 }
 
 /// Returns the URIs in `paths`, which are read again every second. One stays while its file or directory cannot be read.
 pub fn watch_uris(paths: Vec<PathBuf>) -> Result<watch::Receiver<Vec<Uri>>> {
-    let files = expand_directories(&paths)?.into_iter();
-    let mut uris = files.map(|file| Ok((file.clone(), load_entry(&file)?))).collect::<Result<_>>()?;
+    let (list, error) = watch_readable_uris(paths)?;
+    error.map_or(Ok(list), Err)
+}
+
+/// Like [`watch_uris`], but returns the error of a file that cannot be read now together with the other URIs.
+pub fn watch_readable_uris(paths: Vec<PathBuf>) -> Result<(watch::Receiver<Vec<Uri>>, Option<anyhow::Error>)> {
+    let (mut uris, mut first_error) = (UrisByFile::new(), None);
+    for file in expand_directories(&paths)? {
+        match load_entry(&file) {
+            Ok(entry) => _ = uris.insert(file, entry),
+            Err(error) => _ = first_error.get_or_insert(error),
+        }
+    }
     check_conflicts(&uris)?;
     let (sender, receiver) = watch::channel(list_uris(&uris));
     // A read that blocks must not delay the end of the process, as one on the runtime's threads would.
@@ -50,7 +65,7 @@ pub fn watch_uris(paths: Vec<PathBuf>) -> Result<watch::Receiver<Vec<Uri>>> {
             _ = reload_uris(&paths, &mut uris).inspect_err(warn_of_error);
         }
     })?;
-    Ok(receiver)
+    Ok((receiver, first_error))
 }
 
 fn list_uris(uris: &UrisByFile) -> Vec<Uri> {
@@ -70,7 +85,9 @@ fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<()> {
     let used_directories = BTreeSet::from_iter(files.iter().filter_map(|file| file.parent()).map(Path::to_owned));
     for (file, (_, mount)) in &*uris {
         let is_in_used_directory = file.parent().is_some_and(|parent| used_directories.contains(parent));
-        if !is_in_used_directory && mount.is_file_unmounted(file) {
+        // A listed file whose directory has disappeared was not deleted from it.
+        let has_lost_directory = || paths.contains(file) && file.parent().is_some_and(is_absent_directory);
+        if !is_in_used_directory && (has_lost_directory() || mount.is_file_unmounted(file)) {
             files.insert(file.clone());
         }
     }
@@ -83,6 +100,10 @@ fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<()> {
         }
     }
     check_conflicts(uris)
+}
+
+fn is_absent_directory(path: &Path) -> bool {
+    !path.as_os_str().is_empty() && !path.is_dir()
 }
 
 /// Removes each file from `uris` that is not among `files`, if one that is has the same URI.

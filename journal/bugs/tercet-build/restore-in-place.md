@@ -11,8 +11,9 @@ It also found that an unmounted shard's error counted as an answer, and that an 
 
 **Cost.** A replacement fails with `UNAVAILABLE` if such a shard goes down after the lookup and stays down for 30 s. It already did if the shard was down earlier.
 
-**Open.** A read-only or stalled disk keeps its old file, and must not stop replacements. The manual has the operator restore all shards into empty directories, which is safe.
+**A read-only or stalled disk** keeps its old file, and must not stop replacements (K45). A file whose change time is over 30 s after its creation or
+modification time now counts as a copy too. A `chown`, `chmod` or hard link of every copy therefore also makes its action run once more.
 
 **Tests.** `restore_in_place_is_a_miss_although_a_shard_was_down_during_the_replacement`, `replacement_fails_while_the_directory_of_a_shard_with_a_copy_is_away`
 and `action_does_not_wait_for_a_shard_that_has_its_unusable_record`.
-`restore_in_place_is_a_miss_although_a_read_only_shard_has_kept_the_replaced_record` is expected to fail.
+`restore_in_place_is_a_miss_although_a_read_only_shard_has_kept_the_replaced_record` has the read-only disk.

@@ -20,7 +20,8 @@ With two shards or more:
 1 and 4 make two candidates include a confirmed write, and 2 and 3 extend that across maps. `random_faults.rs` checks what follows
 for clients: each confirmed blob is found, no lookup returns less than an earlier write or lookup, and each blob ends with two copies.
 
-With one or two shards, a write and a lookup need every shard. [replica-answers](../../bugs/tercet-build/replica-answers.md) has the holes that a test of this design found.
+With one or two shards, a write and a lookup need every shard. [replica-answers](../../bugs/tercet-build/replica-answers.md) has the holes that a test of this design found,
+and [shard-map-proofs](shard-map-proofs.md) the rules that have since replaced 3 to 5.
 
 ## The problem
 

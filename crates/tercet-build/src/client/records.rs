@@ -17,11 +17,13 @@ use crate::{
     member::abandon_if_suspect,
     placement::{CANDIDATE_COUNT, COPY_COUNT, rank_shards},
     shard::{ShardRef, attach_map_number},
-    shard_map::{Authority, MapVersion},
+    shard_map::Authority,
 };
 
 /// The number of shards that store a record which differs from an earlier one. It outlasts the rollback of all but one.
 const REPLACEMENT_COPY_COUNT: usize = 16;
+/// The low bits of a record's version, which hold a time in microseconds. The others hold the shard map's epoch.
+const TIME_BITS: u32 = 52;
 
 /// What the shards had for a key at one moment.
 pub(crate) struct RecordLookup {
@@ -36,7 +38,7 @@ pub(crate) struct RecordLookup {
 /// The answers that an undecided lookup has had with one map, so that shards which restart in turn do not fail it.
 #[derive(Default)]
 struct Answers {
-    version: MapVersion,
+    map_checksum: u64,
     copies: HashMap<NodeId, (RecordCopy, Authority)>,
 }
 
@@ -76,8 +78,7 @@ impl Client {
         attempt: &mut Attempt<'_>,
         answers: &mut Answers,
     ) -> Result<RecordLookup> {
-        // The clock orders a record after those on shards that have left the map.
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let first_version = compute_first_version(attempt.map.epoch());
         let (holder_ids, copies): (Vec<_>, Vec<_>) = Self::read_copies(key, attempt, answers)
             .await?
             .into_iter()
@@ -109,7 +110,7 @@ impl Client {
         }
         self.cache_version(key, max_version);
         let content = latest.map(|record| record.content.clone());
-        Ok(RecordLookup { key, content, holder_ids, next_version: max_version.saturating_add(1).max(now) })
+        Ok(RecordLookup { key, content, holder_ids, next_version: max_version.saturating_add(1).max(first_version) })
     }
 
     /// Stores `content` in place of what `lookup` found. A record from a later lookup takes precedence over it.
@@ -157,8 +158,8 @@ impl Client {
     ) -> Result<HashMap<NodeId, RecordCopy>> {
         let (map, mut asked_ids) = (attempt.map.clone(), HashSet::new());
         let version = map.version();
-        if answers.version != version {
-            *answers = Answers { version, copies: HashMap::new() };
+        if answers.map_checksum != map.content_checksum() {
+            *answers = Answers { map_checksum: map.content_checksum(), copies: HashMap::new() };
         }
         let is_decided = |answers: &Answers| map.is_decided(key, |id| Some(answers.copies.get(&id)?.1));
         for mut ids in [map.list_candidates(key), map.list_holders().collect()] {
@@ -199,4 +200,12 @@ impl Client {
             result => result,
         }
     }
+}
+
+/// Returns the lowest version of a new record.
+///
+/// The map's `epoch` orders it after those on abandoned shards, which can return. The time orders concurrent writes.
+fn compute_first_version(epoch: u32) -> u64 {
+    let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros().min((1 << TIME_BITS) - 1) as u64;
+    u64::from(epoch).min((u64::MAX >> TIME_BITS) - 1) << TIME_BITS | time
 }

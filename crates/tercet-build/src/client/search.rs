@@ -17,6 +17,7 @@ use crate::{
     replica::BlobCopy,
     shard::ShardRef,
     shard_map::{Authority, MapVersion, ShardMap},
+    shard_set::NO_MAP_MESSAGE,
 };
 
 /// The first attempt of a lookup waits this long for a shard, since the others can probably decide without it.
@@ -72,13 +73,10 @@ impl<'a> Attempt<'a> {
 
     /// Returns the error of an attempt that has not decided `digest`.
     pub fn describe_failure(&self, digest: Digest) -> BuildError {
-        let cause = match self.failures.iter().next() {
-            Some((id, error)) => format!(
-                "{} shards have failed, such as {id}: {error}; restart them, or remove them if they are lost",
-                self.failures.len()
-            ),
-            None => "its second copy is being stored".into(),
-        };
+        let cause = self.map.describe_failures(&self.failures).unwrap_or_else(|| match self.map.active_ids() {
+            [] => NO_MAP_MESSAGE.into(),
+            _ => "its second copy is being stored".into(),
+        });
         BuildError::Unavailable(format!(
             "the lookup of {digest} is undecided with shard map {}: {cause}",
             self.map.version().number
@@ -109,8 +107,9 @@ impl Client {
             self.search_cluster(&mut attempt, &mut search).await;
             let Some(&digest) = search.denials.keys().next() else { return Ok(search.blobs) };
             backoff.wait_after(attempt.describe_failure(digest)).await?;
-            let previous_version = std::mem::replace(&mut attempt, Attempt::start(self, false)).map.version();
-            if attempt.map.version() != previous_version {
+            let previous_map = std::mem::replace(&mut attempt, Attempt::start(self, false)).map;
+            // A repair that the new map reports can have copied the blob to a shard after its denial.
+            if attempt.map.content_checksum() != previous_map.content_checksum() {
                 search.denials.values_mut().for_each(HashMap::clear);
             }
         }

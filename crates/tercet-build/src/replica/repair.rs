@@ -21,7 +21,7 @@ use tokio::{
 use super::{BlobCopy, Replica};
 use crate::{
     BuildError, CONCURRENT_TRANSFERS, Digest, Key, Record, RecordCopy, Result,
-    error::retry_operation,
+    error::{is_unsupported, retry_operation},
     placement::{COPY_COUNT, rank_shards},
     shard::ShardRef,
     shard_map::{MapVersion, ShardMap},
@@ -33,6 +33,8 @@ const BATCH_SIZE: usize = 10_000;
 const MIN_RESCAN_DELAY: Duration = Duration::from_secs(1);
 const MIN_FAILURE_DELAY: Duration = Duration::from_millis(100);
 const IDLE_FACTOR: u32 = 4;
+/// With this many in [`RepairQueue::substituted_hashes`], the next repair scans all files.
+const MAX_SUBSTITUTED_HASHES: usize = 1 << 20;
 
 /// The repairs that shards wait for. One scan of the directory serves all that are queued.
 #[derive(Default)]
@@ -41,6 +43,8 @@ pub struct RepairQueue {
     new_request: Notify,
     /// Whether a write has left a single copy since the latest scan of all files began.
     has_single_copy: AtomicBool,
+    /// The files of this shard whose other copy can be on any shard, as when the candidates have refused it.
+    substituted_hashes: Mutex<HashSet<[u8; 32]>>,
 }
 
 struct Request {
@@ -48,7 +52,7 @@ struct Request {
     /// A shard that can have lost files since the latest repair.
     shard_id: Option<NodeId>,
     /// Receives whether the repair has succeeded.
-    sender: oneshot::Sender<bool>,
+    sender: oneshot::Sender<Result<(), String>>,
 }
 
 impl RepairQueue {
@@ -61,12 +65,12 @@ impl Replica {
     /// See [`Shard::repair`](crate::shard::Shard::repair).
     pub async fn repair_files(&self, version: MapVersion, shard_id: Option<NodeId>) -> Result<bool> {
         self.check_map(version)?;
-        let has_all_copies = self.state.lock().has_all_copies;
+        let (had_all_copies, damage_count) = (self.has_all_copies(), self.store.count_damage());
         let wait_for_repair = async {
             // Until the connection to its new process works, its copies would go to the third candidate.
             if let Some(id) = shard_id.filter(|&id| id != self.own_id()) {
                 _ = retry_operation(|| {
-                    self.shards.call_shard(id, |shard| shard.check_map(self.shards.map().version()))
+                    self.shards.call_shard(id, |shard| shard.check_map(self.shards.map().version(), None))
                 })
                 .await;
             }
@@ -76,54 +80,71 @@ impl Replica {
             receiver.await
         };
         let mut is_draining = self.is_draining.subscribe();
-        let is_repaired = tokio::select! {
-            result = wait_for_repair => result == Ok(true),
-            _ = is_draining.wait_for(|&is_draining| is_draining) => false,
+        let result = tokio::select! {
+            result = wait_for_repair => result.unwrap_or_else(|_| Err("it was interrupted".into())),
+            _ = is_draining.wait_for(|&is_draining| is_draining) => Err("the shard is stopping".into()),
         };
         self.check_map(version)?;
-        if is_repaired { Ok(has_all_copies) } else { Err(BuildError::Unavailable("the repair has failed".into())) }
+        result.map_err(|cause| BuildError::Unavailable(format!("the repair has failed: {cause}")))?;
+        Ok(had_all_copies && self.store.count_damage() == damage_count)
+    }
+
+    /// See [`Shard::mark_substitute`](crate::shard::Shard::mark_substitute).
+    pub fn mark_substitute(&self, version: MapVersion, digest: Digest) -> Result<()> {
+        let mut hashes = self.repairs.substituted_hashes.lock();
+        if hashes.len() < MAX_SUBSTITUTED_HASHES {
+            hashes.insert(digest.hash);
+        }
+        self.check_map(version).map(drop)
     }
 
     pub(super) async fn serve_repairs(&self) -> Infallible {
-        let (mut repaired_version, mut rescan_time) = (None, Instant::now());
+        let (mut scanned_state, mut rescan_time) = (None, Instant::now());
         loop {
             _ = timeout(MIN_RESCAN_DELAY, self.repairs.new_request.notified()).await;
             let mut requests = std::mem::take(&mut *self.repairs.requests.lock());
             let (map, start) = (self.shards.map(), Instant::now());
             requests.retain(|request| request.version == map.version() && !request.sender.is_closed());
+            // A scan passes over a damaged file, so it is outdated once that has been replaced.
+            let state = Some((map.version(), self.store.count_damage(), self.store.has_damaged_file()));
             let is_rescan_due = start >= rescan_time && self.repairs.has_single_copy.swap(false, Relaxed);
-            let is_complete_scan = is_rescan_due || !requests.is_empty() && repaired_version != Some(map.version());
-            let shard_ids = HashSet::from_iter(requests.iter().filter_map(|request| request.shard_id));
+            let is_complete_scan = is_rescan_due || !requests.is_empty() && scanned_state != state;
+            let shard_ids = HashSet::<_>::from_iter(requests.iter().filter_map(|request| request.shard_id));
             let mut result = Ok(());
             if is_complete_scan || !shard_ids.is_empty() {
+                let (hashes, scanned_map) = (std::mem::take(&mut *self.repairs.substituted_hashes.lock()), map.clone());
+                let is_selected = move |digest: Digest| {
+                    is_complete_scan
+                        || hashes.len() >= MAX_SUBSTITUTED_HASHES
+                        || hashes.contains(&digest.hash)
+                        || scanned_map.list_candidates(digest).iter().any(|id| shard_ids.contains(id))
+                };
+                scanned_state = None;
                 result = tokio::select! {
-                    result = self.scan_files(map.clone(), (!is_complete_scan).then_some(shard_ids)) => result,
+                    result = self.scan_files(map.clone(), is_selected) => result.map_err(|error| error.to_string()),
                     _ = self.shards.wait_for_map(|new_map| new_map.version() != map.version()) => continue,
                 };
                 rescan_time = Instant::now() + MIN_RESCAN_DELAY + IDLE_FACTOR * start.elapsed();
+                scanned_state = state.filter(|_| result.is_ok());
             }
-            match &result {
-                Ok(()) if is_complete_scan => repaired_version = Some(map.version()),
-                Ok(()) => {}
-                Err(error) => {
-                    tracing::debug!(%error, "a repair has failed");
-                    self.repairs.schedule_scan();
-                    sleep(MIN_FAILURE_DELAY + start.elapsed()).await;
-                }
+            if let Err(error) = &result {
+                tracing::debug!(error, "a repair has failed");
+                self.repairs.schedule_scan();
+                sleep(MIN_FAILURE_DELAY + start.elapsed()).await;
             }
-            requests.into_iter().for_each(|request| _ = request.sender.send(result.is_ok()));
+            requests.into_iter().for_each(|request| _ = request.sender.send(result.clone()));
         }
     }
 
-    /// Replicates each file that has a candidate among `shard_ids`, or else all. A failure does not stop the others.
-    async fn scan_files(&self, map: Arc<ShardMap>, shard_ids: Option<HashSet<NodeId>>) -> Result<()> {
-        if map.active_ids() == [self.own_id()] {
+    /// Replicates each file whose digest satisfies `is_selected`. A failure does not stop the others.
+    async fn scan_files(
+        &self,
+        map: Arc<ShardMap>,
+        is_selected: impl Fn(Digest) -> bool + Send + 'static,
+    ) -> Result<()> {
+        if map.active_ids() == [self.own_id()] && map.count_required_copies() < COPY_COUNT {
             return Ok(());
         }
-        let scanned_map = map.clone();
-        let is_selected = move |digest| {
-            shard_ids.as_ref().is_none_or(|ids| scanned_map.list_candidates(digest).iter().any(|id| ids.contains(id)))
-        };
         let (keys, mut result) = (self.store.list_files(is_selected).await?, Ok(()));
         for keys in keys.chunks(BATCH_SIZE) {
             let copies = self.find_copies(&map, keys).await;
@@ -264,7 +285,7 @@ impl Replica {
             let candidate_count = placement.candidate_ids.len();
             let is_holder =
                 map.active_ids().contains(&self.own_id()) && !placement.candidate_ids.contains(&self.own_id());
-            placement.copy_count += usize::from(is_holder);
+            placement.holder_ids.extend(is_holder.then(|| self.own_id()));
             let mut ids =
                 rank_shards(&digest.hash, map.active_ids()).skip(candidate_count).filter(|&id| id != self.own_id());
             while placement.count_missing_copies() > 0
@@ -272,14 +293,32 @@ impl Replica {
             {
                 placement.record_result(id, send_copy(id).await);
             }
+            // Whichever of them loses its copy, another must send it again.
+            for &id in &placement.holder_ids {
+                self.report_substitute(map, id, digest).await?;
+            }
         }
         if placement.count_missing_copies() > 0 {
             self.repairs.schedule_scan();
         }
         match placement.error {
-            Some(error) if placement.copy_count < placement.required_count => Err(error),
+            Some(error) if placement.holder_ids.len() < placement.required_count => Err(error),
             _ => Ok(()),
         }
+    }
+
+    async fn report_substitute(&self, map: &ShardMap, id: NodeId, digest: Digest) -> Result<()> {
+        if id == self.own_id() {
+            return self.mark_substitute(map.version(), digest);
+        }
+        let mark_substitute = |shard: ShardRef| async move {
+            match shard.mark_substitute(map.version(), digest).await {
+                // A shard of release 0.4.0 scans all its files after its upgrade.
+                Err(error) if is_unsupported(&error) => Ok(Ok(())),
+                result => result,
+            }
+        };
+        self.shards.call_shard(id, mark_substitute).await
     }
 }
 
@@ -287,7 +326,7 @@ impl Replica {
 struct Placement {
     candidate_ids: Vec<NodeId>,
     required_count: usize,
-    copy_count: usize,
+    holder_ids: Vec<NodeId>,
     /// The number of candidates that have a copy, or have marked the key as incomplete.
     informed_count: usize,
     /// The latest error. A refusal by a disk does not replace another error, which can end sooner.
@@ -297,30 +336,31 @@ struct Placement {
 impl Placement {
     fn new(map: &ShardMap, digest: Digest) -> Self {
         let (candidate_ids, required_count) = (map.list_candidates(digest), map.count_required_copies());
-        Self { candidate_ids, required_count, copy_count: 0, informed_count: 0, error: None }
+        Self { candidate_ids, required_count, holder_ids: Vec::new(), informed_count: 0, error: None }
     }
 
     fn record_result(&mut self, id: NodeId, result: Result<()>) {
         let is_informed = matches!(result, Ok(()) | Err(BuildError::Io(_))) && self.candidate_ids.contains(&id);
         self.informed_count += usize::from(is_informed);
         match result {
-            Ok(()) => self.copy_count += 1,
+            Ok(()) => self.holder_ids.push(id),
             Err(BuildError::Io(_)) if self.error.is_some() => {}
             Err(error) => self.error = Some(error),
         }
     }
 
     fn count_missing_copies(&self) -> usize {
-        COPY_COUNT.min(self.candidate_ids.len()).saturating_sub(self.copy_count)
+        COPY_COUNT.min(self.candidate_ids.len()).saturating_sub(self.holder_ids.len())
     }
 
     /// Fails unless every quorum of a lookup includes a candidate that knows of the file.
     fn check_candidates(&mut self) -> Result<()> {
         match self.informed_count >= self.required_count {
             true => Ok(()),
-            false => {
-                Err(self.error.take().unwrap_or_else(|| BuildError::Unavailable("the map has no active shard".into())))
-            }
+            false => Err(self
+                .error
+                .take()
+                .unwrap_or_else(|| BuildError::Unavailable("the map has too few active shards".into()))),
         }
     }
 }

@@ -374,10 +374,12 @@ async fn action_whose_output_fits_no_shard_fails_after_one_start() {
 
 #[tokio::test]
 async fn actions_skip_the_cache_while_a_shard_answers_with_errors() {
-    let fixture = Fixture::start_shards(2).await;
-    let gateway = GatewayFixture { channel: start_gateway(&fixture).await, fixture };
+    let fixture = Fixture::start_shards(3).await;
+    let mut gateway = GatewayFixture { channel: start_gateway(&fixture).await, fixture };
     let (shard_directory, moved_directory) = (gateway.locate_shard(), gateway.fixture.directory.path().join("moved"));
     fs::rename(&shard_directory, &moved_directory).unwrap();
+    // This shard then cannot catch up, so writes go on, but no lookup is decided.
+    restart_process(&mut gateway.fixture.cluster.shards[1], rustix::process::Signal::KILL).await;
     let action = gateway.upload_action(create_shell_command("true"), Default::default()).await;
     let execute_action = async || read_response(gateway.start_action(action.clone(), false).await).await;
     assert_eq!(get_code(execute_action().await), Code::Ok);
@@ -390,7 +392,7 @@ async fn actions_skip_the_cache_while_a_shard_answers_with_errors() {
 
 #[tokio::test]
 async fn action_does_not_wait_for_a_shard_that_has_its_unusable_record() {
-    let fixture = Fixture::start_shards(2).await;
+    let fixture = Fixture::start_shards(3).await;
     let (gateway, blocked) = (GatewayFixture { channel: start_gateway(&fixture).await, fixture }, BlockedJob::new());
     let command = api::Command { arguments: blocked.job.arguments.clone(), ..create_shell_command("") };
     let action = gateway.upload_action(command, Default::default()).await;

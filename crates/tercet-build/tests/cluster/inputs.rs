@@ -47,7 +47,7 @@ impl InputShard for MockShard {
     }
 
     async fn check_map(&self, version: MapVersion) -> Result<usize, BuildError> {
-        self.1.check_map(version).await
+        self.1.check_map(version, None).await
     }
 
     async fn exchange_map(&self, map: ShardMap) -> Result<ShardMap, BuildError> {

@@ -7,6 +7,7 @@ mod gateway;
 mod inputs;
 mod jobs;
 mod large_files;
+mod map_changes;
 mod mounts;
 mod outages;
 mod placement;

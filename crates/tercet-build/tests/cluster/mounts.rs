@@ -6,12 +6,12 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 use tercet::{Node, Reference};
 use tercet_build::{
-    Client,
+    BuildError, Client,
     cluster::list_uri_files,
     role::{load_uris, watch_members},
 };
 
-use crate::fixture::*;
+use crate::{fixture::*, replicas::*, shards::*};
 
 /// Returns true in a mount namespace of the calling test's own. Elsewhere, it runs that test again in one.
 fn enter_mount_namespace() -> bool {
@@ -51,14 +51,14 @@ async fn list_keeps_a_node_whose_disk_is_unmounted() {
         "mkdir -p disks/0 disks/1/shard disks/2 shard-0 mount shard-2
         mount --bind disks/0 shard-0; mount --bind disks/1 mount; ln -s mount/shard shard-1; mount --bind disks/2 shard-2",
     );
-    let Fixture { cluster, directory, .. } = &Fixture::start_shards_in(5, directory).await;
+    let Fixture { cluster, directory, .. } = &Fixture::start_shards_in(6, directory).await;
     let (node, mut paths) = (Node::builder().start().await.unwrap(), list_uri_files(&cluster.shards));
     let mut expected_ids = Vec::from_iter(load_uris(&paths).unwrap().iter().map(|uri| uri.node_id()));
     // The list names this shard's directory.
     paths[2].pop();
     let members = watch_members::<Reference>(&node, paths).unwrap();
     let steps = [
-        ("umount -l shard-0 mount shard-2; mv shard-3 removed", 3),
+        ("umount -l shard-0 mount shard-2; mv shard-5 renamed; rm shard-3/node.uri", 3),
         ("mount --bind disks/0 shard-0; rm shard-4/node.uri", 3),
         ("rm shard-0/node.uri", 0),
     ];
@@ -142,6 +142,67 @@ async fn client_uploads_while_the_listed_directory_of_another_shard_is_unmounted
     run_script(directory.path(), "umount -l shard-0");
     tokio::time::sleep(Duration::from_secs(2)).await;
     upload_input(&client, "input", "content").await;
+}
+
+/// Returns a directory in which each of the first `shard_count` shards has a small disk of its own.
+fn mount_disks(shard_count: usize) -> TempDir {
+    let mount_disk = |index| format!("mkdir shard-{index}; mount -t tmpfs -o size=4m tmpfs shard-{index}");
+    prepare_directory(&Vec::from_iter((0..shard_count).map(mount_disk)).join("; "))
+}
+
+#[tokio::test]
+async fn shard_starts_on_a_full_or_read_only_disk() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let mut fixture = Fixture::start_in(mount_disks(1)).await;
+    upload_input(&fixture.client, "input", "content").await;
+    for script in ["head -c 4M /dev/zero > shard-0/filler || true", "mount -o remount,ro,bind shard-0"] {
+        fixture.cluster.shards[0].send_signal(Signal::KILL).unwrap();
+        wait_until(|| fs::File::open(fixture.directory.path().join("shard-0")).unwrap().try_lock().is_ok()).await;
+        // A process that is exiting can still have a file open for writing.
+        run_script(fixture.directory.path(), &format!("until {script}; do sleep 0.01; done"));
+        fixture.cluster.shards[0].restart().await.unwrap();
+        assert_eq!(fixture.client.download_bytes(hash_text("content")).await.unwrap(), "content");
+    }
+    run_script(fixture.directory.path(), "umount -l shard-0");
+}
+
+#[tokio::test]
+async fn shards_join_a_cluster_whose_disks_are_full() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let (fixture, other) = tokio::join!(Fixture::start_shards_in(3, mount_disks(3)), Fixture::start_shards(2));
+    let (client, list) = connect_with_list(&fixture.cluster).await;
+    wait_for_map_files(&fixture).await;
+    run_script(fixture.directory.path(), "for path in shard-?; do head -c 4M /dev/zero > $path/filler || true; done");
+    list.send_modify(|uris| uris.extend(load_shard_uris(&other.cluster)));
+    wait_until(|| client.shard_map().active_ids().len() == 5).await;
+    store_texts(&client, &list_texts(&"x".repeat(5000)), "record").await;
+    let map_text = fs::read_to_string(fixture.directory.path().join("shard-0/node.map")).unwrap();
+    assert_eq!(map_text.matches("active").count(), 5);
+    run_script(fixture.directory.path(), "umount -l shard-?");
+}
+
+/// Reading `/proc/self/mem` fails with `EIO`, and the disk takes no writes, as after the failure of its device.
+#[tokio::test]
+async fn shard_whose_disk_fails_denies_nothing_and_is_replaced() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let (fixture, texts) = (Fixture::start_commands(4, mount_disks(1), add_repair_delay).await, list_texts("text"));
+    let (directory, key) = (fixture.directory.path(), hash_text("key"));
+    store_texts(&fixture.client, &texts, "record").await;
+    std::os::unix::fs::symlink("/proc/self/mem", locate_shard_record(directory, 0, key)).unwrap();
+    // The running shard has files open for writing, so another mount replaces the writable one.
+    run_script(directory, "mount --bind -o ro shard-0 shard-0");
+    let copy = connect_shards(&fixture.cluster).await[0].read_record(key).await.unwrap();
+    assert!(matches!(copy, Err(BuildError::Io(_))), "{copy:?}");
+    wait_for_repair(&load_shard_uris(&fixture.cluster)[1..]).await;
+    fixture.kill_shard(1).await;
+    check_texts(&fixture.client, &texts, "record").await;
+    run_script(directory, "umount -l shard-0; umount -l shard-0");
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ use std::{
     fs,
     path::PathBuf,
     sync::atomic::{AtomicBool, Ordering},
+    time::{Duration, SystemTime},
 };
 
 use rustix::process::{Pid, Resource, Signal, kill_process};
@@ -152,12 +153,24 @@ async fn connect_with_interceptor(Fixture { cluster, .. }: &Fixture, interceptor
 }
 
 /// Writes a record to two shards, awaits `replace_record`, and copies the first files back into the existing ones.
-async fn restore_in_place(fixture: &Fixture, key: Digest, replace_record: impl Future<Output = ()>) {
+///
+/// With an `age`, they get the modification time that `cp -a` gives a file of that age.
+async fn restore_in_place(
+    fixture: &Fixture,
+    key: Digest,
+    age: Option<Duration>,
+    replace_record: impl Future<Output = ()>,
+) {
     fixture.client.write_record(key, "old".into()).await.unwrap();
     let paths = [0, 1].map(|index| locate_record(fixture, index, key));
     let copies = paths.each_ref().map(|path| fs::read(path).unwrap());
     replace_record.await;
-    paths.iter().zip(copies).for_each(|(path, copy)| fs::write(path, copy).unwrap());
+    for (path, copy) in paths.iter().zip(copies) {
+        fs::write(path, copy).unwrap();
+        if let Some(age) = age {
+            fs::File::open(path).unwrap().set_modified(SystemTime::now() - age).unwrap();
+        }
+    }
     // A write that a paused shard has queued can store the replacement again after the restore.
     let record = connect_client(&fixture.cluster).await.read_record(key).await.unwrap();
     assert!(record.is_none_or(|record| record == "new"), "the replaced record has returned");
@@ -177,11 +190,10 @@ async fn restore_in_place_is_a_miss_although_a_shard_was_down_during_the_replace
         };
         tokio::join!(writer.write_record(key, "new".into()), resume_shard).0.unwrap();
     };
-    restore_in_place(fixture, key, replace_record).await;
+    restore_in_place(fixture, key, None, replace_record).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the replaced record has returned")]
 async fn restore_in_place_is_a_miss_although_a_read_only_shard_has_kept_the_replaced_record() {
     let (fixture, key) = (&Fixture::start_shards(2).await, hash_text("key"));
     let replace_record = async {
@@ -190,7 +202,7 @@ async fn restore_in_place_is_a_miss_although_a_read_only_shard_has_kept_the_repl
         fixture.client.write_record(key, "new".into()).await.unwrap();
         snapshot.restore_files();
     };
-    restore_in_place(fixture, key, replace_record).await;
+    restore_in_place(fixture, key, Some(Duration::from_mins(1)), replace_record).await;
 }
 
 /// Moves this shard's directory away between a lookup and its write.
@@ -209,8 +221,6 @@ impl Interceptor for DirectoryMover {
 async fn replacement_fails_while_the_directory_of_a_shard_with_a_copy_is_away() {
     let (fixture, key) = (&Fixture::start_shards(2).await, hash_text("key"));
     fixture.client.write_record(key, "old".into()).await.unwrap();
-    // It would remove the shard whose URI file disappears.
-    fixture.cluster.schedulers[0].send_signal(Signal::KILL).unwrap();
     let writer = connect_with_interceptor(fixture, DirectoryMover(fixture.directory.path().join("shard-0"))).await;
     let result = writer.write_record(key, "new".into()).await;
     assert!(result.as_ref().is_err_and(|error| error.is_transient()), "{result:?}");

@@ -14,14 +14,14 @@ use tokio::{io::AsyncWriteExt, sync::watch};
 use crate::{fixture::*, shards::*};
 
 /// A lookup that wrongly decides does so well within this time.
-const UNDECIDED_PERIOD: Duration = Duration::from_secs(3);
+pub const UNDECIDED_PERIOD: Duration = Duration::from_secs(3);
 
-fn list_texts(prefix: &str) -> Vec<String> {
+pub fn list_texts(prefix: &str) -> Vec<String> {
     (0..20).map(|index| format!("{prefix} {index}")).collect()
 }
 
 /// Stores each text as a blob, and `record` under its digest.
-async fn store_texts(client: &Client, texts: &[String], record: &'static str) {
+pub async fn store_texts(client: &Client, texts: &[String], record: &'static str) {
     let store_text = async |text: &String| {
         client.upload_bytes(hash_text(text), text.clone().into()).await.unwrap();
         client.write_record(hash_text(text), record.into()).await.unwrap();
@@ -29,14 +29,14 @@ async fn store_texts(client: &Client, texts: &[String], record: &'static str) {
     join_all(texts.iter().map(&store_text)).await;
 }
 
-async fn check_texts(client: &Client, texts: &[String], record: &str) {
+pub async fn check_texts(client: &Client, texts: &[String], record: &str) {
     for text in texts {
         assert_eq!(client.download_bytes(hash_text(text)).await.unwrap(), *text);
         assert_eq!(client.read_record(hash_text(text)).await.unwrap().unwrap(), record);
     }
 }
 
-async fn check_lookups_are_undecided(client: &Client, digest: Digest) {
+pub async fn check_lookups_are_undecided(client: &Client, digest: Digest) {
     let digests = [digest];
     tokio::select! {
         blobs = client.find_blobs(&digests) => panic!("the search has decided: {blobs:?}"),
@@ -244,7 +244,7 @@ async fn new_blob_is_missing_while_two_of_its_candidates_are_down() {
 }
 
 /// Waits until each shard has stored that all have caught up.
-async fn wait_for_map_files(fixture: &Fixture) {
+pub async fn wait_for_map_files(fixture: &Fixture) {
     let read_map = |index| fs::read_to_string(fixture.directory.path().join(format!("shard-{index}/node.map")));
     let is_final = |text: String| text.contains(r#""is_replicated":true"#) && !text.contains(":false");
     wait_until(|| (0..fixture.cluster.shards.len()).all(|index| read_map(index).is_ok_and(is_final))).await;
@@ -353,7 +353,7 @@ async fn new_shard_joins_while_another_is_down() {
 }
 
 #[tokio::test]
-async fn cluster_that_restarts_without_one_shard_decides_lookups_once_that_is_removed() {
+async fn cluster_that_restarts_without_one_shard_decides_lookups_once_that_is_abandoned() {
     let (mut fixture, texts) = (Fixture::start_shards(4).await, list_texts("text"));
     store_texts(&fixture.client, &texts, "record").await;
     wait_for_map_files(&fixture).await;
@@ -367,12 +367,14 @@ async fn cluster_that_restarts_without_one_shard_decides_lookups_once_that_is_re
     }
     client.upload_bytes(hash_text("new"), "new".into()).await.unwrap();
     list.send_modify(|uris| drop(uris.remove(0)));
+    check_lookups_are_undecided(&client, hash_text("absent")).await;
+    fixture.abandon_shards(&[0]).await;
     check_texts(&client, &texts, "record").await;
     store_texts(&client, &list_texts("new"), "record").await;
 }
 
 #[tokio::test]
-async fn file_of_two_shards_that_are_down_is_missing_only_once_both_are_removed() {
+async fn file_of_two_shards_that_are_down_is_missing_only_once_both_are_abandoned() {
     let fixture = Fixture::start_shards(5).await;
     let ((client, list), uris) = (connect_with_list(&fixture.cluster).await, load_shard_uris(&fixture.cluster));
     let digest = {
@@ -380,9 +382,13 @@ async fn file_of_two_shards_that_are_down_is_missing_only_once_both_are_removed(
         client.upload_bytes(hash_text(&text), text.into()).await.unwrap().digest
     };
     join_all([0, 1].map(|index| fixture.kill_shard(index))).await;
-    list.send_replace(uris[1..].to_vec());
-    check_lookups_are_undecided(&client, digest).await;
     list.send_replace(uris[2..].to_vec());
+    wait_until(|| client.shard_map().active_ids().len() == 3).await;
+    // The second can have the only copy of a file once the first is given up.
+    for index in 0..2 {
+        check_lookups_are_undecided(&client, digest).await;
+        fixture.abandon_shards(&[index]).await;
+    }
     assert!(matches!(client.download_bytes(digest).await, Err(BuildError::Missing(_))));
     store_texts(&client, &list_texts("new"), "record").await;
 }
@@ -433,9 +439,27 @@ async fn corrupt_copy_is_replaced_from_the_other() {
     let fixture = Fixture::start_shards(3).await;
     let digest = upload_input(&fixture.client, "input", "content").await.blob().unwrap().digest;
     let path = locate_shard_blob(fixture.directory.path(), fixture.list_candidates(digest)[0], digest);
-    fs::write(&path, "CONTENT").unwrap();
-    assert_eq!(fixture.client.download_bytes(digest).await.unwrap(), "content");
-    wait_until(|| fs::read(&path).is_ok_and(|content| content == b"content")).await;
+    for damaged_content in ["CONTENT", "cont", "", "content and more"] {
+        fs::write(&path, damaged_content).unwrap();
+        assert_eq!(connect_client(&fixture.cluster).await.download_bytes(digest).await.unwrap(), "content");
+        wait_until(|| fs::read(&path).is_ok_and(|content| content == b"content")).await;
+    }
+}
+
+/// Two shards refuse the blobs, so each of the others has some of which it is no candidate.
+#[tokio::test]
+async fn emptied_shard_gets_back_the_copies_that_it_had_in_place_of_a_candidate() {
+    let (mut fixture, texts) = (Fixture::start_shards_with_size_limits(4).await, list_texts(&"x".repeat(5000)));
+    for index in 0..2 {
+        limit_node(&fixture.directory.path().join(format!("shard-{index}")), Resource::Fsize, 4096);
+    }
+    store_texts(&fixture.client, &texts, "record").await;
+    for index in [2, 3, 2] {
+        fixture.kill_shard(index).await;
+        fixture.replace_data(index, None);
+        fixture.cluster.shards[index].restart().await.unwrap();
+        wait_until(|| texts.iter().all(|text| fixture.list_blob_holders(hash_text(text)) == [2, 3])).await;
+    }
 }
 
 #[tokio::test]

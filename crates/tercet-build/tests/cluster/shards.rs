@@ -22,12 +22,7 @@ use crate::fixture::*;
 impl Fixture {
     /// Starts shards that copy the files of another after it has been down for 1 s.
     pub async fn start_shards_with_early_repair(shard_count: u16) -> Self {
-        let add_option = |role: &str| {
-            let mut command = create_command(role);
-            command.args((role == "shard").then_some("--repair-delay=1s"));
-            command
-        };
-        Self::start_commands(shard_count, tempfile::tempdir().unwrap(), add_option).await
+        Self::start_commands(shard_count, tempfile::tempdir().unwrap(), add_repair_delay).await
     }
 
     /// Returns the indices of the shards that have the file of the blob `digest`.
@@ -56,6 +51,15 @@ impl Fixture {
         wait_until(|| fs::read_dir(format!("/proc/{}/task", pid.trim())).map_or(0, Iterator::count) <= 1).await;
     }
 
+    /// Runs `tercet-build abandon` for the shards at `indices`.
+    pub async fn abandon_shards(&self, indices: &[usize]) {
+        let uris = load_shard_uris(&self.cluster);
+        let mut command = create_command("abandon");
+        command.args(indices.iter().map(|&index| uris[index].node_id().to_string()));
+        let output = command.arg("--shards").args(list_uri_files(&self.cluster.shards)).output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+
     pub async fn take_over_shard(&mut self, index: usize) {
         self.cluster.shards[index].take_over(env!("CARGO_BIN_EXE_tercet-build").as_ref()).await.unwrap();
     }
@@ -73,6 +77,12 @@ impl Fixture {
         list_data_files(&directory).for_each(|path| fs::remove_file(path).unwrap());
         snapshot.inspect(|snapshot| link_data_files(snapshot, &directory));
     }
+}
+
+pub fn add_repair_delay(role: &str) -> tokio::process::Command {
+    let mut command = create_command(role);
+    command.args((role == "shard").then_some("--repair-delay=1s"));
+    command
 }
 
 fn list_data_files(directory: &Path) -> impl Iterator<Item = PathBuf> {
@@ -95,8 +105,12 @@ pub fn load_shard_uris(cluster: &Cluster) -> Vec<Uri> {
 }
 
 pub async fn connect_shards(cluster: &Cluster) -> Vec<ShardRef> {
+    connect_to_uris(&load_shard_uris(cluster)).await
+}
+
+pub async fn connect_to_uris(uris: &[Uri]) -> Vec<ShardRef> {
     let node = Node::builder().start().await.unwrap();
-    join_all(load_shard_uris(cluster).iter().map(async |uri| node.connect(uri).await.unwrap())).await
+    join_all(uris.iter().map(async |uri| node.connect(uri).await.unwrap())).await
 }
 
 /// Returns a client, and the sender of its list, which starts with every shard.

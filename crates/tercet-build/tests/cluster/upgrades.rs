@@ -8,7 +8,7 @@ use tercet_build::{
     shard::{DiskShard, Shard, ShardRef},
 };
 
-use crate::{fixture::*, shards::*};
+use crate::{fixture::*, replicas::*, shards::*};
 
 /// The methods for files that a shard of release 0.3.0 has.
 #[tercet::interface(concurrent)]
@@ -89,4 +89,19 @@ async fn client_that_is_upgraded_before_the_shards_serves_requests() {
     for digest in records.keys().map(|text| hash_text(text)) {
         assert!((0..3).filter(|&index| locate_shard_blob(directory.path(), index, digest).exists()).count() >= 2);
     }
+}
+
+#[tokio::test]
+async fn shard_that_is_rolled_back_takes_no_write() {
+    let (fixture, texts) = (Fixture::start_shards(3).await, list_texts("text"));
+    let (uri, path) = (&load_shard_uris(&fixture.cluster)[0], fixture.directory.path().join("shard-0"));
+    fixture.kill_shard(0).await;
+    let builder = Node::builder().key(NodeKey::load(path.join("node.key")).unwrap());
+    let node = builder.listen(uri.addresses()[0].to_string().parse().unwrap()).start().await.unwrap();
+    let shard = DiskShard::open(&node, &fixture.directory.path().join("old"), ShardOptions::default()).unwrap();
+    assert_eq!(node.publish("build", &OldShardRef::new(&node, RestrictedShard(shard.into()))).unwrap(), *uri);
+    let client = connect_client(&fixture.cluster).await;
+    store_texts(&client, &texts, "record").await;
+    check_texts(&connect_client(&fixture.cluster).await, &texts, "record").await;
+    assert!(texts.iter().all(|text| fixture.list_blob_holders(hash_text(text)) == [1, 2]));
 }
