@@ -42,6 +42,7 @@ pub struct Fetch {
     metadata: Metadata,
     monitor: Monitor,
     is_replaced: Arc<Mutex<bool>>,
+    allows_late_writes: bool,
 }
 
 /// How much of a blob a fetch has.
@@ -65,6 +66,7 @@ impl Fetch {
             expected_hash: None,
             max_length: None,
             is_replaced: Arc::default(),
+            allows_late_writes: false,
         }
     }
 
@@ -108,6 +110,12 @@ impl Fetch {
     #[doc(hidden)]
     pub fn with_replacement_flag(self, is_replaced: Arc<Mutex<bool>>) -> Self {
         Self { is_replaced, ..self }
+    }
+
+    /// Lets a drop of [`write_to`](Self::write_to) return at once, for a storage that is then discarded. For `tercet-build`.
+    #[doc(hidden)]
+    pub fn allow_late_writes(self) -> Self {
+        Self { allows_late_writes: true, ..self }
     }
 
     /// Stores the blob as the file `path`, which appears or is replaced only once it is whole, verified and synchronized to disk.
@@ -237,7 +245,11 @@ impl Fetch {
     ) -> Result<(), BlobError> {
         let content =
             Arc::new(Content::new(description, storage, create_tree_storage(Layout::new(description.length)?)?)?);
-        let guard = scopeguard::guard(&content, |content| content.stop_writes());
+        let (allows_late_writes, runtime) = (self.allows_late_writes, tokio::runtime::Handle::current());
+        let guard = scopeguard::guard(content.clone(), |content| match allows_late_writes {
+            true => drop(runtime.spawn_blocking(move || content.stop_writes())),
+            false => content.stop_writes(),
+        });
         let result = self.download(&content, body, || false).await;
         content.seal().await?;
         ScopeGuard::into_inner(guard);

@@ -93,7 +93,8 @@ impl InputCache {
         if digest.function == HashFunction::Blake3 {
             fetch = fetch.expect_hash(digest.hash.into());
         }
-        match fetch.write_to(file.clone()).await {
+        // A dropped job must not wait for a stalled disk.
+        match fetch.allow_late_writes().write_to(file.clone()).await {
             Ok(description) if description.length == digest.size => {
                 let blake3_digest =
                     Digest { function: HashFunction::Blake3, hash: *description.hash.as_bytes(), ..digest };

@@ -214,6 +214,17 @@ async fn dropped_fetch_writes_nothing_afterwards() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn drop_of_a_fetch_that_allows_late_writes_does_not_wait_for_a_stalled_storage() -> Result<()> {
+    let (node, (storage, _gate)) = (start_node().await?, GatedStorage::create_destination(0));
+    let blob = node.host_bytes(create_content(0, MIB)).await?;
+    let fetch = tokio::spawn(node.fetch(&blob).allow_late_writes().write_to(storage.clone()));
+    wait_until(|| storage.has_waiter()).await?;
+    fetch.abort();
+    assert!(tokio::time::timeout(TEST_TIMEOUT, fetch).await?.is_err());
+    Ok(())
+}
+
 #[tokio::test]
 async fn path_that_ends_in_a_slash_is_refused_before_the_transfer() -> Result<()> {
     let (node, directory) = (start_node().await?, tempfile::tempdir()?);

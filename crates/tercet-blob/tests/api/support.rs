@@ -82,6 +82,10 @@ impl GatedStorage {
         (storage.clone(), Gate(storage))
     }
 
+    pub fn has_waiter(&self) -> bool {
+        self.changed.notify_one()
+    }
+
     fn take_allowance(&self, byte_count: usize) {
         let mut allowance = self.allowance.lock();
         self.changed.wait_while(&mut allowance, |allowance| *allowance < byte_count);

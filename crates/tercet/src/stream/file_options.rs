@@ -3,6 +3,7 @@
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
 use std::ops::{Bound, RangeBounds};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -91,13 +92,15 @@ impl FileOptions {
     }
 
     async fn open_reader(self, demand: Option<Demand>, path: Arc<Path>) -> io::Result<FileReader> {
-        let create_reader = |file, metadata: &Metadata| match self == Self::default() {
-            true => Ok(FileReader::new(file, Some(metadata.clone()))),
-            false => self.create_reader(file, metadata),
+        let create_reader = async |file, metadata: Metadata| match self == Self::default() {
+            true => Ok(FileReader::new(file, Some(metadata))),
+            // It reads such a file, which can block.
+            false if metadata.len() == 0 => run_job(move |_| self.create_reader(file, &metadata)).await,
+            false => self.create_reader(file, &metadata),
         };
         if let Some(demand) = demand {
             if let Some((file, metadata)) = OpenFile::open_unless_deadlocked(demand, path.clone()).await? {
-                let mut reader = create_reader(file, &metadata)?;
+                let mut reader = create_reader(file, metadata.clone()).await?;
                 if self.is_immutable {
                     reader.release_descriptor(path, &metadata, demand);
                 }
@@ -107,14 +110,14 @@ impl FileOptions {
             let metadata_path = path.clone();
             if run_job(move |_| metadata_path.metadata()).await?.is_file() {
                 let (file, metadata) = OpenFile::reopen_path(demand, path.clone()).await?;
-                let mut reader = create_reader(file, &metadata)?;
+                let mut reader = create_reader(file, metadata.clone()).await?;
                 if reader.release_descriptor(path.clone(), &metadata, demand) {
                     return Ok(reader);
                 }
             }
         }
         let (file, metadata) = OpenFile::open_path(demand, path).await?;
-        create_reader(file, &metadata)
+        create_reader(file, metadata).await
     }
 
     fn create_reader(self, file: OpenFile, metadata: &Metadata) -> io::Result<FileReader> {
@@ -125,6 +128,12 @@ impl FileOptions {
         if start > end.unwrap_or(length) || end > Some(length) {
             let end = end.map(|end| end.to_string()).unwrap_or_default();
             let message = format!("the range {start}..{end} is not within the file's {length} bytes");
+            return Err(io::Error::new(ErrorKind::InvalidInput, message));
+        }
+        // The files of /proc report a length of 0.
+        if is_immutable && length == 0 && end.is_none() && file.read_at(&mut [0], 0)? > 0 && file.metadata()?.len() == 0
+        {
+            let message = "the file has more than its reported length of 0 bytes, so it cannot be declared immutable";
             return Err(io::Error::new(ErrorKind::InvalidInput, message));
         }
         Ok(FileReader::for_range(file, metadata, start, end.or(is_immutable.then_some(length)), is_immutable))

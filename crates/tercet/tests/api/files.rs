@@ -318,6 +318,16 @@ async fn stream_of_a_clone_starts_at_its_rewind_although_another_stream_reads_me
     assert!(result.is_err() || result.is_ok_and(|data| data == "content"), "the stream lacks the file's first bytes");
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn immutable_file_with_a_false_length_of_zero_is_refused() -> Result<()> {
+    let options = tercet::FileOptions::new().immutable(true);
+    assert_contains(options.open("/proc/version").await.unwrap_err(), "reported length");
+    assert_contains(options.create_stream(File::open("/proc/version")?).unwrap_err(), "reported length");
+    assert!(read_to_end(options.open(tempfile::NamedTempFile::new()?).await?).await?.is_empty());
+    Ok(())
+}
+
 #[tokio::test]
 async fn prepared_save_changes_its_path_only_at_its_commit() -> Result<()> {
     let directory = tempfile::tempdir()?;
