@@ -230,10 +230,25 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Symptom |
 |---|---|
+| [delaying-gateways](bugs/blobs/delaying-gateways.md) | A healthy recipient almost stopped beside an idle host |
+| [destructor-under-lock](bugs/blobs/destructor-under-lock.md) | An application's `Storage` could be dropped under the uploader's lock |
 | [directed-cases-of-python-and-the-command](bugs/blobs/directed-cases-of-python-and-the-command.md) | Directed cases of blobs in Python and the command |
 | [false-announcements](bugs/blobs/false-announcements.md) | One peer's false announcements stop the fetches of its neighbors |
 | [first-review](bugs/blobs/first-review.md) | A save committed another fetch's file, and a hash gave access to an interrupted upload |
+| [foreign-partial-directory](bugs/blobs/foreign-partial-directory.md) | After `chown -R`, every fetch into a directory failed |
+| [forked-save](bugs/blobs/forked-save.md) | A forked child inherited the permits and locks of blob saves |
+| [linked-partial-file](bugs/blobs/linked-partial-file.md) | A later `save` truncated a confirmed file through a second link |
+| [lost-write-error](bugs/blobs/lost-write-error.md) | A blob's `save` returned `Ok` for a corrupt file after one failed write |
+| [queued-fetch](bugs/blobs/queued-fetch.md) | A fetch that waited for its host's admission timed out, or failed at a short restart |
+| [removed-directory](bugs/blobs/removed-directory.md) | A `save` into a removed directory never ended |
 | [resumed-save-after-takeover](bugs/blobs/resumed-save-after-takeover.md) | A paused save reports a missing file after its lock was broken |
+| [revoked-holder](bugs/blobs/revoked-holder.md) | A revoked holder read a blob from its peers for 30 s |
+| [shutdown-during-fetch](bugs/blobs/shutdown-during-fetch.md) | A shutdown ended a blob's upload at once, and a silent peer delayed one |
+| [small-blob-path](bugs/blobs/small-blob-path.md) | An old upload overwrote a confirmed small blob |
+| [stale-tree](bugs/blobs/stale-tree.md) | A stored hash tree survived a write through `mmap` |
+| [stalled-input](bugs/blobs/stalled-input.md) | A job was never assigned again if its worker's disk stalled during a large input |
+| [tree-after-chgrp](bugs/blobs/tree-after-chgrp.md) | After `chgrp`, the host of a large persistent blob did not start |
+| [unreadable-partial-file](bugs/blobs/unreadable-partial-file.md) | After one failed write, every later `save` to that path failed |
 
 ### call-state
 
@@ -406,9 +421,12 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [dropped-save](bugs/file-streams/dropped-save.md) | A dropped `save` replaced a later file |
 | [failed-messages-sent-empty](bugs/file-streams/failed-messages-sent-empty.md) | A `MessageStream` that was passed on after its error arrived empty and complete |
 | [failed-save](bugs/file-streams/failed-save.md) | A failed `save` had replaced the file |
+| [immutable-proc-file](bugs/file-streams/immutable-proc-file.md) | With `immutable`, a file of `/proc` was sent as empty |
 | [mapped-file](bugs/file-streams/mapped-file.md) | A file that was rewritten through `mmap` during its stream arrived mixed |
+| [more-results-than-descriptors](bugs/file-streams/more-results-than-descriptors.md) | A caller that awaited more files than the host has descriptors timed out |
 | [read-stream-sent-empty](bugs/file-streams/read-stream-sent-empty.md) | A stream that had been read was sent as an empty one |
 | [reopen-deadlock](bugs/file-streams/reopen-deadlock.md) | Saves of immutable files timed out when descriptors were scarce |
+| [replaced-without-birth-time](bugs/file-streams/replaced-without-birth-time.md) | Without birth times, the stream of an immutable file continued with its replacement |
 | [restored-mtime](bugs/file-streams/restored-mtime.md) | A file that was rewritten during its stream arrived mixed |
 | [results-before-reads](bugs/file-streams/results-before-reads.md) | A caller that awaited all its files before it read any timed out |
 | [reused-inode](bugs/file-streams/reused-inode.md) | The stream of an immutable file continued with the file that had replaced it |
@@ -417,6 +435,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [save-owner](bugs/file-streams/save-owner.md) | `save` failed with `EPERM` in a process that had only `CAP_CHOWN` |
 | [shared-offset](bugs/file-streams/shared-offset.md) | Overlapping streams of a cloned file each ended cleanly with half of its bytes |
 | [sysctl-file](bugs/file-streams/sysctl-file.md) | A file under `/proc/sys` arrived as one byte |
+| [torn-small-file](bugs/file-streams/torn-small-file.md) | A small mapped file arrived with content that it never had |
 
 ### other-quotas
 

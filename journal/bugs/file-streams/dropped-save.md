@@ -18,5 +18,6 @@
 
   This is K30, and it is a limit. The drop therefore waits for a rename that is under way, and changes nothing afterwards. Python's cancellation can be delayed, so
   [there it is exact](../python-streams/cancelled-save-outcome.md).
-- **Test:** `tests/api/files.rs`: `dropped_save_does_not_replace_a_later_file`, `dropped_write_does_not_change_a_later_file`.
+  `prepare_save` and the blocking `PreparedSave::commit` have no such moment. `save` cannot be built that way, for the first reason above.
+- **Test:** `tests/api/files.rs`: `prepared_save_changes_its_path_only_at_its_commit`, `dropped_save_does_not_replace_a_later_file`, `dropped_write_does_not_change_a_later_file`.
   `save_that_is_dropped_after_its_last_job_leaves_the_earlier_file` is expected to fail.

@@ -11,7 +11,8 @@
   thread's read can make equal again.
 - **Remains:** The position at the call of `from_file` is the program's choice, even if another thread has just moved it. With three
   overlapping downloads at a time, a model that tested the fix saw about 29,000 of 30,000 fail, and 3 start late without an error.
-  Only a descriptor for each stream excludes that, and `from_file` cannot see where the program had meant it to start.
+  Only a descriptor for each stream excludes that, and `from_file` cannot see where the program had meant it to start. If the first stream reads
+  between the `rewind` and the second `from_file`, the library sees exactly the calls of the program that streams a growing log, so no rule serves both. This is K415.
 - **Cost:** One `lseek` for each chunk.
 - **Test:** `tests/api/files.rs`: `stream_fails_if_a_clone_of_its_file_moves_the_position`,
   `stream_of_a_cloned_file_continues_where_the_previous_one_ended`.

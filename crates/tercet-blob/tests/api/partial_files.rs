@@ -48,6 +48,23 @@ async fn partial_directory_of_another_user_is_neither_used_nor_an_obstacle() -> 
     Ok(())
 }
 
+#[tokio::test]
+#[should_panic(expected = "the save has started again")]
+async fn save_continues_the_files_of_a_killed_process_whose_child_has_their_descriptors() {
+    let save_beside_locks = async {
+        let (directory, content) = (tempfile::tempdir()?, create_content(0, LENGTH));
+        interrupt_fetch(&start_node().await?, &content, &directory.path().join("blob")).await?;
+        let mut inherited_files = Vec::new();
+        for extension in ["data", "tree"] {
+            let file = fs::File::open(find_partial_file(directory.path(), extension).context("no file")?)?;
+            wait_until(|| file.try_lock().is_ok()).await?;
+            inherited_files.push(file);
+        }
+        complete_fetch(&content, &directory.path().join("blob")).await
+    };
+    assert!(save_beside_locks.await.unwrap() < LENGTH as u64, "the save has started again");
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn save_into_a_removed_directory_that_still_has_a_path_fails() -> Result<()> {

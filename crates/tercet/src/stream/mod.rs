@@ -128,6 +128,7 @@ impl ByteStream {
     ///
     /// In a handler, it waits while the caller's streams hold their share of the process's file descriptors: a third of
     /// them, if no other peer holds any, and up to seven eighths if the caller reads none. The wait counts against the call's timeout.
+    /// If the caller closes none for 5 s, the stream opens its file for each read, and fails if that is renamed or removed.
     ///
     /// ```
     #[doc = include_str!("../../tests/doctest-prelude.txt")]
