@@ -5,12 +5,13 @@ use std::future::pending;
 use std::net::IpAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{Fuse, FusedFuture};
 use parking_lot::Mutex;
-use tercet_proto::log_limited;
+use tercet_proto::{ReferenceHandle, log_limited};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
@@ -97,7 +98,12 @@ impl<R: Remote> Reconnecting<R> {
     /// [`Config::handoff_timeout`](crate::Config::handoff_timeout).
     pub fn current(&self) -> Option<R> {
         let reference = self.reference.borrow().as_ref().map(|clones| clones.for_calls.clone());
-        reference.filter(|reference| is_healthy(&reference.state()))
+        let state = reference.as_ref()?.state();
+        if state == ReferenceState::Restoring {
+            let reference = reference.as_ref()?.as_reference();
+            reference.node().shared().update(|state| state.endpoint.reference(reference.id()).expedite_restoration());
+        }
+        reference.filter(|_| is_healthy(&state))
     }
 
     /// Waits until [`current`](Self::current) has a reference.
@@ -139,12 +145,19 @@ impl<R: Remote> Reconnecting<R> {
         self.reference.borrow_and_update().as_ref().map(|clones| clones.plain.clone())
     }
 
-    pub(crate) fn is_first_attempt_pending(&self) -> bool {
-        !self.first_attempt_ended.is_cancelled()
+    /// Whether the host has not failed, although the handle may have no healthy reference: its first attempt or a
+    /// restoration is under way.
+    pub(crate) fn is_connecting(&self) -> bool {
+        self.wait_for_connection_attempt().now_or_never().is_none()
     }
 
-    pub(crate) async fn wait_for_first_attempt(&self) {
+    /// Waits until [`Self::is_connecting`] is false.
+    pub(crate) async fn wait_for_connection_attempt(&self) {
         self.first_attempt_ended.cancelled().await;
+        let reference = self.reference.borrow().as_ref().map(|clones| clones.plain.as_reference().clone());
+        if let Some(reference) = reference {
+            reference.wait_until(|mut handle| handle.poll_successor()).await;
+        }
     }
 }
 
@@ -189,6 +202,7 @@ impl Connector {
                     tokio::select! {
                         biased;
                         _ = reference.wait_for_state(|next| *next != state && !is_healthy(next) && *next != ReferenceState::Restoring) => {}
+                        () = wait_for_refusal(&reference) => {}
                         () = self.wait_for_move() => {}
                     }
                 }
@@ -311,6 +325,12 @@ async fn end_drain_delay<R: Remote>(reference: &R, sender: &watch::Sender<Option
         });
     }
     pending().await
+}
+
+/// A successor that cannot restore `reference` may publish another object.
+async fn wait_for_refusal(reference: &impl Remote) {
+    let poll = |handle: ReferenceHandle| if handle.has_refused_restoration() { Poll::Ready(()) } else { Poll::Pending };
+    reference.as_reference().wait_until(poll).await;
 }
 
 async fn wait_until_healthy(reference: Option<&impl Remote>) {

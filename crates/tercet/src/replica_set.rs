@@ -113,7 +113,8 @@ impl<R: Remote> ReplicaSet<R> {
 
     /// Returns the healthy member with the highest rendezvous hash of `key`. Every node and release makes the same choice.
     ///
-    /// It waits for a member whose first connection attempt is under way. The keys of one that has failed go to others.
+    /// It waits for a member whose first connection attempt or planned restart is under way. The keys of one that has failed
+    /// go to others.
     ///
     /// # Errors
     ///
@@ -131,7 +132,7 @@ impl<R: Remote> ReplicaSet<R> {
                     Some(member) => {
                         self.wait_for_change(
                             &mut receiver,
-                            FuturesUnordered::from_iter([member.handle.wait_for_first_attempt()]),
+                            FuturesUnordered::from_iter([member.handle.wait_for_connection_attempt()]),
                         )
                         .await?
                     }
@@ -254,7 +255,7 @@ fn wait_until_ready<R: Remote>(members: &Members<R>) -> FuturesUnordered<impl Fu
     members.values().map(|member| member.handle.ready()).collect()
 }
 
-/// Fails with the member to wait for, if one with a higher hash is in its first attempt and `may_wait` is true.
+/// Fails with the member to wait for, if one with a higher hash is still connecting and `may_wait` is true.
 fn find_by_key<'a, R: Remote>(
     members: &'a Members<R>,
     key: &[u8],
@@ -263,8 +264,11 @@ fn find_by_key<'a, R: Remote>(
     let mut ids = Vec::from_iter(members.keys().copied());
     while let Some(id) = choose_id_by_key(ids.iter().copied(), key) {
         let member = &members[&id];
-        // The attempt can succeed between the two reads.
-        let is_connecting = member.handle.is_first_attempt_pending();
+        if let Some(replica) = member.acquire_replica() {
+            return Ok(replica);
+        }
+        // The attempt can succeed between two reads.
+        let is_connecting = member.handle.is_connecting();
         match member.acquire_replica() {
             Some(replica) => return Ok(replica),
             None if is_connecting && may_wait => return Err(Some(member)),

@@ -243,4 +243,9 @@ impl RestoreRequest {
     pub fn get_holder(&self) -> NodeId {
         self.fork.holder
     }
+
+    /// Returns the index of the partition that has made it.
+    pub fn get_partition(&self) -> usize {
+        self.fork.address.session.partition.into()
+    }
 }

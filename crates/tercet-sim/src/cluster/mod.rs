@@ -19,6 +19,8 @@ mod partitions;
 mod process;
 mod queue;
 #[cfg(test)]
+mod restoration;
+#[cfg(test)]
 mod shutdown;
 #[cfg(test)]
 mod silent_peers;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::task::Waker;
 
-use tercet_proto::{Event, IncomingMessage, ReferenceError, RestoreRequest};
+use tercet_proto::{Event, IncomingMessage, NodeId, ObjectKey, ReferenceError, RestoreRequest};
 use tokio::sync::{Notify, oneshot};
 
 use super::platform::BoxFuture;
@@ -11,7 +11,6 @@ use super::request::drop_object;
 use crate::context::{CallLifetime, StatusChange};
 use crate::node::WeakNode;
 use crate::payload::{Attachments, Received};
-use crate::persistence::restore_reference;
 use crate::shared::{State, StateGuard};
 use crate::telemetry::EndedOperation;
 
@@ -25,6 +24,7 @@ pub(super) enum Notification {
     /// The arguments of a refused call, or the reply to a call whose [`Call`](crate::Call) was dropped.
     DropMessage(IncomingMessage),
     Restore(Box<RestoreRequest>),
+    ExpediteLoad(Box<(NodeId, ObjectKey)>),
     WriteState,
     Revoked(Vec<oneshot::Sender<Result<(), ReferenceError>>>, Result<(), ReferenceError>),
 }
@@ -40,7 +40,16 @@ impl Notification {
             Self::WakeAll(waiters) => waiters.notify_waiters(),
             Self::RecordTimings(operation) => operation.record(&node.shared().settings.telemetry),
             Self::DropMessage(message) => drop(Received::new(&node.upgrade(), message)),
-            Self::Restore(request) => drop(node.shared().runtime.spawn(restore_reference(node.upgrade(), request))),
+            Self::Restore(request) => {
+                if let Some(persistence) = &node.shared().settings.persistence {
+                    persistence.restore_reference(&node.upgrade(), *request);
+                }
+            }
+            Self::ExpediteLoad(load) => {
+                if let Some(persistence) = &node.shared().settings.persistence {
+                    persistence.expedite_load(load.0, load.1);
+                }
+            }
             Self::WriteState => {
                 node.shared().settings.persistence.iter().for_each(|own| own.state_changed.notify_one())
             }
@@ -79,6 +88,7 @@ pub(super) fn convert_event(state: &mut State, event: Event) -> Option<Notificat
             state.timing_observers.end_stream(stream, timings).map(Notification::RecordTimings)
         }
         Event::RestoreRequested(request) => Some(Notification::Restore(request)),
+        Event::LoadExpedited(load) => Some(Notification::ExpediteLoad(load)),
         Event::StateChanged => Some(Notification::WriteState),
         Event::Revoked { revoker, result } => Some(Notification::Revoked(state.revocations.remove(&revoker)?, result)),
         _ => None,

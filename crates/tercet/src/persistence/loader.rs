@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use scopeguard::ScopeGuard;
-use tercet_proto::{RestoreRequest, log_limited};
+use tercet_proto::log_limited;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Persistence;
@@ -15,7 +15,7 @@ use super::instances::{Claim, LoadResult, Lookup, find_hosted_object};
 use crate::driver::WorkGuard;
 use crate::object::convert_panic;
 use crate::platform::BoxFuture;
-use crate::{Node, NodeId, ObjectKey, Reference, ReferenceError, Remote, SessionError};
+use crate::{Node, ObjectKey, Reference, ReferenceError, Remote, SessionError};
 
 type LoadFunction = dyn Fn(Node, ObjectKey) -> BoxFuture<Result<Option<Reference>, String>> + Send + Sync;
 
@@ -53,23 +53,15 @@ fn report_failure(node: &Node, key: &ObjectKey, cause: String) -> ReferenceError
     ReferenceError::LoadFailed(cause)
 }
 
-/// Answers a holder's valid token.
-pub(crate) async fn restore_reference(node: Node, request: Box<RestoreRequest>) {
-    let Ok(persistence) = node.get_persistence() else { return };
-    let result = persistence.load_object(&node, &request.object_key, Some(request.get_holder())).await;
-    let id = result.as_ref().map(Reference::id).map_err(Clone::clone);
-    node.shared().update(|state| state.endpoint.finish_restoration(*request, id));
-}
-
 impl Persistence {
-    /// Only the loads for a `holder` are limited, so that a loader can load other objects.
+    /// Only the loads for returning holders have a `permit`, so that a loader can load other objects.
     pub(super) async fn load_object(
         self: &Arc<Self>,
         node: &Node,
         key: &ObjectKey,
-        holder: Option<NodeId>,
+        mut permit: Option<OwnedSemaphorePermit>,
     ) -> Result<Reference, ReferenceError> {
-        let (mut permit, mut _loaded_object) = (None, None);
+        let (is_limited, mut _loaded_object) = (permit.is_some(), None);
         loop {
             let resources = self.get_resources()?;
             let result = match self.instances.find_instance(node, key)? {
@@ -80,18 +72,16 @@ impl Persistence {
                     self.wait_for_key(node, key, released.cancelled()).await?;
                     continue;
                 }
-                Lookup::Absent if let (Some(holder), None) = (holder, &permit) => {
+                Lookup::Absent if is_limited && permit.is_none() => {
                     drop(resources);
-                    permit = Some(self.load_permits.acquire(holder).await);
+                    permit = Some(self.restorations.acquire_permit().await);
                     continue;
                 }
                 Lookup::Absent => {
-                    let loader = resources.loader.clone().ok_or_else(|| match holder {
+                    let loader = resources.loader.clone().ok_or_else(|| match is_limited {
                         // The application may still host the key.
-                        Some(_) => {
-                            report_failure(node, key, "it is not hosted, and the node has no object_loader".into())
-                        }
-                        None => ReferenceError::ObjectNotFound,
+                        true => report_failure(node, key, "it is not hosted, and the node has no object_loader".into()),
+                        false => ReferenceError::ObjectNotFound,
                     })?;
                     let result = Arc::default();
                     let Some(claim) = self.instances.start_load(key, &resources.directory, &result) else { continue };

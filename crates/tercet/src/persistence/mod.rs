@@ -3,10 +3,11 @@
 pub(crate) mod handover;
 mod input_gate;
 mod instances;
-mod load_permits;
+mod load_queue;
 mod loader;
 mod log_task;
 mod restart;
+mod restoration;
 
 use std::io;
 use std::path::PathBuf;
@@ -23,12 +24,12 @@ use self::handover::{Handover, Successor, Successors};
 use self::input_gate::InputGate;
 use self::instances::Instances;
 pub(crate) use self::instances::{Claim, find_hosted_object};
-use self::load_permits::LoadPermits;
-pub(crate) use self::loader::{ObjectLoader, restore_reference};
+pub(crate) use self::loader::ObjectLoader;
 use self::log_task::LogStatus;
 pub(crate) use self::restart::Restart;
 pub use self::restart::RestartReport;
 use self::restart::RestartState;
+use self::restoration::Restorations;
 use crate::platform::{Sockets, StateDirectory, report_socket};
 use crate::shared::Shared;
 use crate::{Node, NodeId, ObjectKey, ReferenceError, Remote};
@@ -41,7 +42,7 @@ pub(crate) struct Persistence {
     resources: Mutex<Option<Resources>>,
     directory_released: CancellationToken,
     instances: Arc<Instances>,
-    load_permits: LoadPermits,
+    restorations: Restorations,
     /// Wakes the log's task.
     pub state_changed: Notify,
     log_status: watch::Sender<LogStatus>,
@@ -194,7 +195,7 @@ impl Persistence {
             resources: Mutex::new(Some(Resources { directory, loader })),
             directory_released,
             instances: Arc::default(),
-            load_permits: LoadPermits::new(config.max_concurrent_loads),
+            restorations: Restorations::new(config.max_concurrent_loads),
             state_changed: Notify::new(),
             log_status,
             successors: Arc::default(),

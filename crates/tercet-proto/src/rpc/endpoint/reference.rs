@@ -115,6 +115,35 @@ impl<'a> ReferenceHandle<'a> {
         if is_waiting && reference.error().is_none() { Poll::Pending } else { Poll::Ready(()) }
     }
 
+    /// Restores a restoring reference before the idle ones, as a call would.
+    pub fn expedite_restoration(&mut self) {
+        if self.partition.tables.references[self.id].is_restoring {
+            restorations::expedite_restoration(&mut self.partition.tables, self.id);
+        }
+    }
+
+    /// Pending while the reference is restoring, and nothing has failed since its host's planned stop or its successor's
+    /// handshake. [`Event::ReferenceChanged`] follows.
+    pub fn poll_successor(&mut self) -> Poll<()> {
+        if self.watch_state() != ReferenceState::Restoring || self.has_refused_restoration() {
+            return Poll::Ready(());
+        }
+        let Partition { sessions, tables, .. } = &self.partition;
+        let reference = &tables.references[self.id];
+        let is_expected = match sessions.get(reference.peer).filter(|session| !session.peer.is_ended()) {
+            Some(session) => session.imports.host_state() != ReferenceState::Suspect,
+            None => reference.token.as_ref().is_some_and(|token| tables.restorations.expects_successor(token)),
+        };
+        if is_expected { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    /// Whether the reference is restoring, and a successor has had no room for it or has failed to load its object.
+    /// [`Event::ReferenceChanged`] follows such a refusal.
+    pub fn has_refused_restoration(&self) -> bool {
+        let reference = &self.partition.tables.references[self.id];
+        reference.is_restoring && reference.token.as_ref().is_some_and(|token| token.first_failure.is_some())
+    }
+
     /// While set, a draining host waits for further calls on the reference, for up to `handoff_timeout`.
     pub fn set_drain_delay(&mut self, is_enabled: bool) {
         let tables = &mut self.partition.tables;

@@ -48,6 +48,7 @@ pub(in crate::rpc) struct Restoration {
     pub is_postponed: bool,
     /// Its latest handshake has found the port closed.
     pub is_port_closed: bool,
+    pub(super) has_failed_handshake: bool,
     /// Only its latest timer starts an attempt.
     timer_number: u64,
 }
@@ -113,6 +114,7 @@ impl Restorations {
                 deadline,
                 is_postponed: false,
                 is_port_closed: false,
+                has_failed_handshake: false,
                 timer_number,
             }
         });
@@ -140,6 +142,13 @@ impl Restorations {
     pub fn has_later_generation(&self, generation: HostGeneration) -> bool {
         let mut later = self.entries.range(generation..=HostGeneration { number: u64::MAX, ..generation });
         later.any(|(own, restoration)| own.succeeds(generation) && !restoration.is_speculative())
+    }
+
+    /// Whether the latest host of a suspended reference with `token` has announced its restart, and no handshake has failed since.
+    pub fn expects_successor(&self, token: &RestoreToken) -> bool {
+        let generation = token.credential.generation;
+        let latest = self.entries.range(generation..=HostGeneration { number: u64::MAX, ..generation }).next_back();
+        latest.is_some_and(|(_, restoration)| restoration.is_planned() && !restoration.has_failed_handshake)
     }
 
     /// Returns a restoration with `host` that has been postponed. The caller must attempt it.

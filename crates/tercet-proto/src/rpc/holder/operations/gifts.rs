@@ -8,6 +8,7 @@ use crate::rpc::gift::FencedGift;
 use crate::rpc::gift_source::ForeignGift;
 use crate::rpc::holder::gift::{DeferredGift, OutgoingGift};
 use crate::rpc::holder::import::WormholeEnd;
+use crate::rpc::holder::reference::Reference;
 use crate::rpc::ids::{Fence, Route};
 use crate::rpc::tables::{HolderMessage, SessionMessage, Tables};
 use crate::{CallId, Gift, Limit, ReferenceError, RevokerId};
@@ -40,9 +41,9 @@ fn merge_gifts(tables: &mut Tables, own: Vec<Gift>, lent: Vec<(usize, ForeignGif
 /// Fixes the position of a gift that is made now.
 pub fn fence_gift(tables: &mut Tables, gift: Gift) -> FencedGift {
     references::activate_reference(tables, gift.reference);
-    let list = &mut tables.references[gift.reference].calls;
+    let Reference { calls: list, is_restoring, .. } = &mut tables.references[gift.reference];
     let (next_position, has_gap, fence) = (list.next_position, list.has_gap(), list.create_fence());
-    if has_gap || fence.end > next_position || list.has_unsent_before_gift() {
+    if has_gap || fence.end > next_position || list.has_unsent_before_gift() || *is_restoring {
         tables.outbox.schedule_reference(gift.reference);
     }
     let gift = FencedGift { gift, fence, made_at: tables.now };

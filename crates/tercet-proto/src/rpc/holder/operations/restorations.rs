@@ -44,7 +44,10 @@ pub fn suspend_reference(tables: &mut Tables, id: ReferenceId) {
     reference.calls.record_new_export();
     (reference.awaits_host_clock, reference.must_accept) = (false, false);
     let peer = reference.peer;
-    set_restoring(tables, id, true);
+    match reference.is_restoring {
+        true => tables.outbox.emit(Event::ReferenceChanged(id)),
+        false => set_restoring(tables, id, true),
+    }
     // A call that was made during the handoff counts against the giver's session.
     move_reference(tables, id, peer);
 }
@@ -151,6 +154,14 @@ pub fn retry_restoration(
         return fail_restoration(tables, generation, &error);
     }
     restoration.is_port_closed = is_port_closed;
+    if !std::mem::replace(&mut restoration.has_failed_handshake, true) {
+        let is_watched = |&&id: &&ReferenceId| tables.references.get(id).is_some_and(|held| held.is_watched);
+        restoration
+            .references
+            .iter()
+            .filter(is_watched)
+            .for_each(|&id| tables.outbox.emit(Event::ReferenceChanged(id)));
+    }
     let delay = match restoration.is_planned() && is_port_closed {
         true => PLANNED_RETRY_INTERVAL,
         false => outage.clamp(INITIAL_TIMEOUT, RETRY_INTERVAL),
