@@ -70,6 +70,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [planned-restart-runtime](decisions/handoffs/planned-restart-runtime.md) | Sockets and record pass in one message after the stop, and no write to the disk is in the pause. What remains is work for each holder: with 1,000 of them, 67 to 86 ms on one thread and 26 ms on four, against an aim of 20 ms. |
 | [planned-restarts](decisions/handoffs/planned-restarts.md) | Holders withhold their calls, the host stops all partitions in one step, and its successor inherits the certificate keys, tickets and clock. A holder with a call waits for no timer and does no public-key work. The simulator found no wrong answer, but five ways to fail a gift without a fault. |
 | [replayed-first-messages](decisions/handoffs/replayed-first-messages.md) | A session replaces another, or a ticket, only once its initiator has answered. |
+| [restoration-order](decisions/handoffs/restoration-order.md) | A holder keeps at most 256 idle tokens unanswered, and presents those with a waiting call or gift first. The host keeps a request as an entry of `LoadQueue`, and has a task only for each running load. `Expedite` moves a key to the front of its holder's turn. The same cases now take 165 MiB after 144, and the slowest gift's first call takes 0.1 s. |
 | [silent-giver-rule](decisions/handoffs/silent-giver-rule.md) | While a gift waits for a handler of a silent giver, every wait for that giver's session ends. That closes K13, and replaces the tracking of callbacks. |
 | [skip-decisions](decisions/handoffs/skip-decisions.md) | A refusal stops its queue until the holder decides. This replaced the hold and the provisional mark. |
 | [state-directory](decisions/handoffs/state-directory.md) | One file, the marker, records how far the log has come: in its name, and in its content together with its own identity. No way to restore files sets all three back. The marker is durable before each confirmation, and every access goes through the open directory. A rollback of the whole disk cannot be detected by any design that keeps the other promises. |
@@ -629,7 +630,9 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [own-certificates](bugs/restarts/own-certificates.md) | A host's own certificates did not survive its planned restart |
 | [pause-test-under-load](bugs/restarts/pause-test-under-load.md) | The test that pauses a takeover failed under load |
 | [port-held-by-a-child](bugs/restarts/port-held-by-a-child.md) | A node could not listen on the address of one that had just shut down |
+| [replicas-during-takeover](bugs/restarts/replicas-during-takeover.md) | A takeover made `choose_by_key` choose another member |
 | [restoration-at-limits](bugs/restarts/restoration-at-limits.md) | A takeover within the limits broke references with `Limit` |
+| [restored-gift-of-a-promise](bugs/restarts/restored-gift-of-a-promise.md) | The gift of a promise broke at a takeover, or hung and panicked its recipient |
 | [restored-state-directory](bugs/restarts/restored-state-directory.md) | A backup, a move or a power loss undoes a confirmed revocation |
 | [restriction-of-a-persistent-object](bugs/restarts/restriction-of-a-persistent-object.md) | `host_persistent` and the loader discard a grant and a revoker |
 | [second-successor](bugs/restarts/second-successor.md) | A second successor took the lock from the one that had the sockets |

@@ -95,7 +95,7 @@ async fn stop_host((node, process): (Node, Arc<Process>), kind: usize) {
             process.prepare_restart(&node, kind == 0).await;
             node.shutdown_for_restart(SECOND).await;
         }
-        2 => drop(node.shutdown().await),
+        2 => node.shutdown().await,
         _ => {}
     }
     let observations = process.kill().1;

@@ -209,7 +209,11 @@ impl Partition {
                 references::release_reference(&mut self.tables, id);
             }
             Task::ApplyFallback { id, fallback } => {
-                let Some(route) = references::apply_fallback(&mut self.tables, id, fallback) else { return };
+                let route = references::apply_fallback(&mut self.tables, id, fallback);
+                if let Some(key) = restorations::transfer_restoration(&mut self.tables, id, fallback) {
+                    self.update_context(key, |context| imports::expedite_import(context, id));
+                }
+                let Some(route) = route else { return };
                 self.update_context(route.session, |context| context.imports.reassign(route.number, id));
             }
             Task::UpdateCall(id, position, update) => {

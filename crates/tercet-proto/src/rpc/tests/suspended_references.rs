@@ -170,3 +170,57 @@ fn follow_the_advertised_address_of_a_host_that_has_started_the_session() {
         assert!(delay < 5 * SECOND, "{delay:?}");
     }
 }
+
+/// `HOST` gives `CALLEE` the promise of a call to `CALLER`, which returns the persistent object. Its `Resolve` overtakes the
+/// refusal of `CALLER`.
+#[test]
+fn restore_the_gift_of_a_promise_whose_giver_hosts_the_result() {
+    for refusal_step in 0..4 {
+        let (mut cluster, stored) = Cluster::new(&Config::default());
+        let (registry, inbox) = (cluster.obtain_reference(HOST, CALLER), cluster.obtain_reference(HOST, CALLEE));
+        // These fill the window of the successor's session.
+        cluster.look_up_object(CALLEE, 300);
+        let create_promise = |cluster: &mut Cluster| {
+            let call = OutgoingCall { returns_reference: true, ..OutgoingCall::default() };
+            let promise = cluster.endpoints[HOST].reference(registry).start_call(call).unwrap().1.unwrap();
+            (promise, cluster.take_request(CALLER).unwrap())
+        };
+        // Only a callee that has hosted its latest result gets the gifts of a promise.
+        let request = create_promise(&mut cluster).1;
+        cluster.return_new_object(CALLER, &request);
+        let (promise, request) = create_promise(&mut cluster);
+        cluster.cut = Some([CALLEE, CALLER]);
+        cluster.endpoints[HOST].reference(inbox).start_call(create_gift_call(promise.into())).unwrap();
+        let gift = cluster.answer_requests(CALLEE)[0].message.references[0];
+        cluster.endpoints[CALLEE].reference(gift).start_call(create_call(vec![7])).unwrap();
+        cluster.run_for(SECOND / 100);
+        cluster.endpoints[CALLER].request(request.id).finish(Ok(create_gift_call(stored.into()).message));
+        cluster.run_for(SECOND / 10);
+        assert_eq!(cluster.get_state(CALLEE, gift), ReferenceState::Pending);
+
+        let mut payloads = Vec::new();
+        let mut deliver_refusal = |cluster: &mut Cluster, step| {
+            if step == refusal_step {
+                cluster.cut = None;
+                cluster.run_until(|network| network.endpoints[CALLEE].reference(gift).poll_ready().is_ready());
+                cluster.endpoints[CALLEE].audit().unwrap();
+                payloads.extend(cluster.answer_requests(HOST).into_iter().flat_map(|request| request.message.payload));
+            }
+        };
+        deliver_refusal(&mut cluster, 0);
+        cluster.suspend_holders(false);
+        cluster.stop_host();
+        deliver_refusal(&mut cluster, 1);
+        cluster.restart_host(&Config::default());
+        cluster.run_for(2 * SECOND);
+        deliver_refusal(&mut cluster, 2);
+        while cluster.finish_loads() > 0 {}
+        deliver_refusal(&mut cluster, 3);
+        payloads.extend(cluster.answer_requests(HOST).into_iter().flat_map(|request| request.message.payload));
+        assert_eq!(
+            (cluster.get_state(CALLEE, gift), payloads),
+            (ReferenceState::Healthy, vec![7]),
+            "step {refusal_step}"
+        );
+    }
+}

@@ -98,7 +98,7 @@ pub fn end_speculation(tables: &mut Tables, id: ReferenceId) {
 }
 
 /// Moves the target or the error of `fallback` to `id`, unless that has ended, and releases `fallback`. Returns the
-/// route that has moved.
+/// route that has moved. If `fallback` is restoring, `restorations::transfer_restoration` must follow.
 pub fn apply_fallback(tables: &mut Tables, id: ReferenceId, fallback: ReferenceId) -> Option<Route> {
     release_reference(tables, fallback);
     let pair = tables.references.get_disjoint_mut([id, fallback]);
@@ -111,7 +111,7 @@ pub fn apply_fallback(tables: &mut Tables, id: ReferenceId, fallback: ReferenceI
     reference.clock.apply_fallback(&fallback.clock);
     std::mem::swap(&mut reference.route, &mut fallback.route);
     std::mem::swap(&mut reference.import, &mut fallback.import);
-    (reference.peer, reference.object) = (fallback.peer, fallback.object);
+    (reference.peer, reference.object, reference.token) = (fallback.peer, fallback.object, fallback.token.take());
     let route = reference.route;
     if let State::Confirmed { is_open } = fallback.state {
         confirm_reference(tables, id, is_open);

@@ -7,7 +7,7 @@ use super::{capacity, references, revocation};
 use crate::identity::Incarnation;
 use crate::io::SessionKey;
 use crate::rpc::audit::compare_counts;
-use crate::rpc::holder::host_credential::HostGeneration;
+use crate::rpc::holder::host_credential::{HostGeneration, RestoreToken};
 use crate::rpc::holder::reference::{CapacityWait, Reference};
 use crate::rpc::holder::restoration::{RETRY_INTERVAL, Restoration};
 use crate::rpc::holder::timer::HolderTimer;
@@ -64,6 +64,22 @@ pub fn move_reference(tables: &mut Tables, id: ReferenceId, peer: SessionKey) {
         tables.budgets.update(peer, |usage| *usage += call.usage());
     }
     capacity::end_capacity_wait(tables, id);
+}
+
+/// Lets reference `id` wait in place of `fallback`, if that is restoring and `id` has taken its token. Returns the session in
+/// whose queue it must then be entered.
+#[cold]
+pub fn transfer_restoration(tables: &mut Tables, id: ReferenceId, fallback: ReferenceId) -> Option<SessionKey> {
+    tables.references.get(fallback).filter(|fallback| fallback.is_restoring && fallback.token.is_none())?;
+    let Reference { peer, token, .. } = tables.references.get(id)?;
+    let (peer, &RestoreToken { ref credential, is_queued, .. }) = (*peer, token.as_ref()?);
+    if let Some(restoration) = tables.restorations.entries.get_mut(&credential.generation) {
+        restoration.references.iter_mut().filter(|own| **own == fallback).for_each(|own| *own = id);
+    }
+    set_restoring(tables, fallback, false);
+    set_restoring(tables, id, true);
+    move_reference(tables, id, peer);
+    is_queued.then_some(peer)
 }
 
 /// Checks that each restoring reference depends only on its own session, which is one of `peers`.

@@ -18,7 +18,7 @@ pub(in crate::rpc) use self::issuer::{bind_revokers, check_classes, has_issued, 
 pub(in crate::rpc) use self::presentation::{poll_handshake, present_capability};
 pub(in crate::rpc) use self::restart::withhold_gift;
 pub(super) use self::restoration::find_dialed_generation;
-pub(in crate::rpc) use self::restoration::restore_imports;
+pub(in crate::rpc) use self::restoration::{expedite_import, restore_imports};
 use self::routes::{insert_import, list_imports, notify_watchers, remove_import, repeat_presentations};
 pub(in crate::rpc) use self::sending::{send_calls, send_next_call};
 use super::{Context, StreamOwner};

@@ -233,7 +233,7 @@ pub(super) fn present_tokens(context: &mut Context) {
 
 /// Lets reference `id` overtake the idle ones, in this node's queue or at the host's loader.
 #[cold]
-pub(super) fn expedite_import(context: &mut Context, id: ReferenceId) -> Option<()> {
+pub(in crate::rpc) fn expedite_import(context: &mut Context, id: ReferenceId) -> Option<()> {
     let token = context.tables.references.get(id)?.token.as_ref()?;
     let queue = context.peer.extras.restoration_queue.as_mut()?;
     if token.is_queued {
