@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use pyo3::exceptions::PyTypeError;
@@ -44,6 +45,7 @@ pub struct NativeNode {
     /// Its receivers are dropped once the hosted objects are.
     pub shutdown_guards: ProcessLocal<watch::Sender<()>>,
     peer_sets: Option<Arc<PeerSets>>,
+    has_restarted: Arc<AtomicBool>,
 }
 
 impl NativeNode {
@@ -116,6 +118,7 @@ impl NativeNode {
             stopped: ProcessLocal::new(CancellationToken::new()),
             shutdown_guards: ProcessLocal::new(watch::Sender::new(())),
             peer_sets,
+            has_restarted: Arc::default(),
         })
     }
 
@@ -231,12 +234,21 @@ impl NativeNode {
 
     fn shutdown_for_restart(&self, grace_period: f64, awaits_successor: bool) -> PyResult<Operation> {
         let (node, grace_period) = (self.inner.get()?.clone(), parse_seconds("grace_period", grace_period)?);
+        let has_restarted = self.has_restarted.clone();
         spawn_cancellable(async move {
-            Ok(convert_restart_report(match awaits_successor {
+            let report = match awaits_successor {
                 true => node.shutdown_for_successor(grace_period).await,
                 false => node.shutdown_for_restart(grace_period).await,
-            }))
+            };
+            has_restarted.store(true, Ordering::Relaxed);
+            Ok(convert_restart_report(report))
         })
+    }
+
+    /// Whether a `shutdown_for_restart` has completed.
+    #[getter]
+    fn has_restarted(&self) -> bool {
+        self.has_restarted.load(Ordering::Relaxed)
     }
 
     /// The first thread that gets the operation's result calls `on_completion`.

@@ -25,6 +25,10 @@ LOG_CLASS = """
                 self.file.write(" and complete")
 
             @tercet.method
+            def wait_for_line(self):
+                return tercet.MessageStream(self.block(100) for _ in range(1))
+
+            @tercet.method
             def tail(self):
                 def generate_lines():
                     try:
@@ -73,11 +77,57 @@ def test_second_interrupt_ends_the_wait_for_a_method(tmp_path: Path) -> None:
     assert process.stderr.count("\nKeyboardInterrupt\n") == 2
 
 
-def test_method_that_outlasts_a_node_with_a_state_directory_does_not_delay_the_exit(tmp_path: Path) -> None:
+def test_method_that_outlasts_a_planned_restart_does_not_delay_the_exit(tmp_path: Path) -> None:
     process = run_script(f"""{LOG_CLASS}
         key, config = tercet.NodeKey.generate(), {{"shutdown_timeout": "10ms"}}
         with tercet.Node(key=key, state_directory="{tmp_path}/state", config=config) as node:
             call = node.host_persistent("log", Log("{tmp_path}/log")).block(seconds=100)
             has_started.wait()
+            node.shutdown_for_restart(0).wait()
     """)
     assert process.returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K430")
+@pytest.mark.parametrize("statement", ["call = log.block(seconds=100)", "call = log.wait_for_line()"])
+def test_object_whose_thread_stays_blocked_keeps_its_buffered_writes(tmp_path: Path, statement: str) -> None:
+    process = run_script(f"""{LOG_CLASS}
+        key, config = tercet.NodeKey.generate(), {{"shutdown_timeout": "10ms"}}
+        with tercet.Node(key=key, state_directory="{tmp_path}/state", config=config) as node:
+            log = node.host(Log("{tmp_path}/log"))
+            log.append().wait()
+            {statement}
+            has_started.wait()
+            node.shutdown_for_restart(0).wait()
+    """)
+    process.check_returncode()
+    assert (tmp_path / "log").read_text() == "confirmed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K431")
+def test_object_of_a_closed_loop_is_finalized_in_its_daemon_thread() -> None:
+    process = run_script("""
+        import threading
+        class Journal:
+            @tercet.method
+            async def append(self):
+                pass
+            def __del__(self):
+                print(threading.current_thread() is thread)
+
+        async def host_journal():
+            host.publish("journal", host.host(Journal()))
+
+        has_closed = threading.Event()
+        def run_loop():
+            asyncio.run(host_journal())
+            has_closed.set()
+            threading.Event().wait()
+
+        thread = threading.Thread(target=run_loop, daemon=True)
+        thread.start()
+        has_closed.wait()
+        host.shutdown().wait()
+    """)
+    process.check_returncode()
+    assert process.stdout == "True\n"

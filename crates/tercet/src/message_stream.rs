@@ -62,6 +62,8 @@ pub struct MessageStream<T, E = String> {
     #[serde(skip_serializing_if = "Vec::is_empty", serialize_with = "refuse_partial_frame")]
     partial_frame: Vec<u8>,
     #[serde(skip)]
+    has_failed: bool,
+    #[serde(skip)]
     types: PhantomData<fn() -> (T, E)>,
 }
 
@@ -131,13 +133,18 @@ impl<T, E> MessageStream<T, E> {
 
     /// Interprets the byte stream under the key `$messages`, which is how a [`Value`](crate::Value) holds a message stream.
     pub fn from_frames(bytes: ByteStream) -> Self {
-        Self { bytes, partial_frame: Vec::new(), types: PhantomData }
+        Self { bytes, partial_frame: Vec::new(), has_failed: false, types: PhantomData }
     }
 }
 
 impl<T: DeserializeOwned, E: DeserializeOwned> MessageStream<T, E> {
-    /// Returns the next message, or `None` after the last message or an error. It is cancel safe.
+    /// Returns the next message, or `None` at the end of a complete stream. After an error, every call fails. It is cancel safe.
     pub async fn next_message(&mut self) -> Result<Option<T>, MessageError<E>> {
+        if self.has_failed {
+            return Err(
+                io::Error::other("the stream has ended with an error, which an earlier read has returned").into()
+            );
+        }
         std::future::poll_fn(|context| Pin::new(&mut *self).poll_next(context)).await.transpose()
     }
 
@@ -172,7 +179,7 @@ impl<T: DeserializeOwned, E: DeserializeOwned> Stream for MessageStream<T, E> {
         let result = ready!(self.poll_message(context));
         if let Some(Err(_)) = result {
             // Dropping the byte stream stops its sender.
-            *self = Self::from_frames(ByteStream::new_consumed());
+            *self = Self { has_failed: true, ..Self::from_frames(ByteStream::new_consumed()) };
         }
         Poll::Ready(result)
     }

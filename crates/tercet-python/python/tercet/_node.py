@@ -6,6 +6,7 @@ import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
+from functools import partial
 from typing import Any, Self
 
 from tercet._dispatch import Dispatcher
@@ -76,7 +77,6 @@ class Node:
             state_directory,
             loader is not None,
         )
-        self._has_state_directory = state_directory is not None
         self._dispatcher: Dispatcher | None = None
         self._dispatcher_lock = threading.Lock()
         if loader:
@@ -243,13 +243,13 @@ class Node:
     def _start_shutdown(self, timeout: timedelta | None) -> Operation[None]:
         if self._dispatcher:
             self._dispatcher.record_shutdown()
-        return self._node.shutdown(timeout, self._finish_shutdown)
+        return self._node.shutdown(timeout, partial(self._finish_shutdown, self._node.has_restarted))
 
-    def _finish_shutdown(self) -> None:
+    def _finish_shutdown(self, has_restarted: bool) -> None:
         if self._dispatcher:
             self._dispatcher.drop_final_objects()
         # A method that still runs keeps its object from being finalized, but also a successor from serving.
-        if self._has_state_directory:
+        if has_restarted:
             self._executor.shutdown(wait=False)
         else:
             self._executor.delay_exit()

@@ -125,6 +125,13 @@ async fn reader_that_blocks_its_thread_inside_a_chunk_does_not_time_out() {
 }
 
 #[tokio::test]
+async fn next_message_reports_no_end_after_an_error() {
+    let mut numbers = MessageStream::<u8>::from_stream(stream::iter([Err("disk full".to_owned())]));
+    assert!(matches!(numbers.next_message().await, Err(MessageError::Application(_))));
+    assert!(matches!(numbers.next_message().await, Err(MessageError::Stream(_))));
+}
+
+#[tokio::test]
 async fn stream_that_has_returned_its_error_cannot_be_passed_on() {
     let (_host, log, _) = connect_log().await;
     let mut numbers = MessageStream::from_stream(stream::iter([Ok(7), Err("disk full".to_owned())]));
