@@ -675,6 +675,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [cut-off-gateway](bugs/tercet-build/cut-off-gateway.md) | A gateway that was cut off from a live shard denied what that shard had confirmed |
 | [cut-scheduler](bugs/tercet-build/cut-scheduler.md) | A scheduler that reached no shard or worker failed healthy actions |
 | [damaged-range](bugs/tercet-build/damaged-range.md) | A range of a blob that was damaged during its download was returned as right |
+| [deleted-files](bugs/tercet-build/deleted-files.md) | Deleting one running shard's files left single copies, and then misses |
 | [directory-only-result](bugs/tercet-build/directory-only-result.md) | The action cache ignored `root_directory_digest` |
 | [discarded-attempt](bugs/tercet-build/discarded-attempt.md) | A discarded result reached the client after its scheduler was killed |
 | [drain-after-gateway](bugs/tercet-build/drain-after-gateway.md) | A paused gateway made each shard's stop take 21 s instead of 11 s |
@@ -715,6 +716,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [restored-inode](bugs/tercet-build/restored-inode.md) | A restore returned replaced results on a file system without creation times |
 | [restored-result](bugs/tercet-build/restored-result.md) | A replaced action result returned when every shard was restored |
 | [resumed-gateway](bugs/tercet-build/resumed-gateway.md) | A gateway that resumed from a pause searched with its old list |
+| [reverted-uri](bugs/tercet-build/reverted-uri.md) | A concurrent change of the map brought back a moved shard's old URI |
 | [rolled-back-shard](bugs/tercet-build/rolled-back-shard.md) | A shard that was rolled back to 0.3.0 confirmed writes that the others denied |
 | [rolling-restart](bugs/tercet-build/rolling-restart.md) | A rolling restart of shards failed every search for a new blob |
 | [search-asks-every-shard](bugs/tercet-build/search-asks-every-shard.md) | Every miss asked every shard, and one shard that was down failed them all |
@@ -744,6 +746,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [unreadable-blob](bugs/tercet-build/unreadable-blob.md) | A blob that the disk could not read stayed present |
 | [unstarted-command](bugs/tercet-build/unstarted-command.md) | Workers that were briefly short of descriptors failed healthy actions |
 | [unwritten-map](bugs/tercet-build/unwritten-map.md) | Confirmed blobs were missing after shards had joined a full cluster |
+| [upgrade-lists](bugs/tercet-build/upgrade-lists.md) | A deleted or stale URI file lost blobs during an upgrade from 0.3.0 |
 | [wide-jobs](bugs/tercet-build/wide-jobs.md) | Actions with many inputs failed instead of waiting |
 
 ### timeouts

@@ -4,7 +4,6 @@ use std::{
     fs::File,
     io::{self, Write},
     ops::RangeInclusive,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     pin::pin,
     sync::Arc,
@@ -13,6 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
+use tercet::__private::Directory;
 
 use crate::{BuildError, Result, run_blocking};
 
@@ -33,48 +33,15 @@ pub enum DiskState {
     Stalled(BuildError),
 }
 
-/// A directory whose path can come to name another, as when its disk is unmounted.
-pub struct OpenDirectory {
-    pub path: PathBuf,
-    /// The device and the inode.
-    id: (u64, u64),
-    /// Keeps those numbers from being reused.
-    _file: File,
-}
-
-impl OpenDirectory {
-    pub fn open(path: &Path) -> io::Result<Self> {
-        let file = File::open(path)?;
-        Ok(Self {
-            path: path.into(),
-            id: file.metadata().map(|metadata| (metadata.dev(), metadata.ino()))?,
-            _file: file,
-        })
-    }
-
-    /// Fails unless `path` still names the directory that was opened.
-    pub fn check_identity(&self) -> io::Result<()> {
-        let metadata = self.path.metadata()?;
-        match (metadata.dev(), metadata.ino()) == self.id {
-            true => Ok(()),
-            false => Err(io::Error::other(format!("{:?} has been unmounted or replaced", self.path))),
+/// Writes and synchronizes a file in `directory`. It blocks the thread.
+pub fn probe_disk(directory: &Directory) -> DiskState {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    match directory.check_path().and_then(|()| write_probe(directory.path(), 0)?.sync_all()) {
+        Ok(()) => DiskState::Working,
+        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge) => {
+            DiskState::Full(describe_write_error(directory.path(), error))
         }
-    }
-
-    /// Writes and synchronizes a file. It blocks the thread.
-    pub fn probe_disk(&self) -> DiskState {
-        use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
-        match self.check_identity().and_then(|()| write_probe(&self.path, 0)?.sync_all()) {
-            Ok(()) => DiskState::Working,
-            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge) => {
-                DiskState::Full(describe_write_error(&self.path, error))
-            }
-            Err(error) => DiskState::Failed(describe_write_error(&self.path, error)),
-        }
-    }
-
-    async fn run_probe(self: Arc<Self>, probe: impl FnOnce(&Path) -> io::Result<()> + Send + 'static) -> Result<()> {
-        run_probe(self.path.clone(), move |path| self.check_identity().and_then(|()| probe(path))).await
+        Err(error) => DiskState::Failed(describe_write_error(directory.path(), error)),
     }
 }
 
@@ -100,8 +67,10 @@ impl ReadMonitor {
 }
 
 /// Fails unless a file can be written in `directory` in time, and its file system has `required_bytes` free.
-pub async fn check_disk(directory: Arc<OpenDirectory>, required_bytes: u64) -> Result<()> {
-    limit_probe(directory.run_probe(move |path| write_probe(path, required_bytes).map(drop))).await
+pub async fn check_disk(directory: Arc<Directory>, required_bytes: u64) -> Result<()> {
+    let path = directory.path().into();
+    let probe = move |path: &Path| directory.check_path().and_then(|()| write_probe(path, required_bytes).map(drop));
+    limit_probe(run_probe(path, probe)).await
 }
 
 /// Fails unless a command can write a file in `directory` in time. This process's descriptor limit does not affect it.
@@ -125,10 +94,10 @@ pub async fn check_reserve(directory: PathBuf, required_bytes: u64) -> Result<()
 }
 
 /// Writes and synchronizes a file in `directory` every [`PROBE_INTERVAL`], and reports each outcome. It never returns.
-pub async fn monitor_disk(directory: Arc<OpenDirectory>, report_state: impl Fn(DiskState)) {
+pub async fn monitor_disk(directory: Arc<Directory>, report_state: impl Fn(DiskState)) {
     loop {
         let directory = directory.clone();
-        let probe = async { run_blocking(move || Ok(directory.probe_disk())).await.unwrap_or_else(DiskState::Failed) };
+        let probe = async { run_blocking(move || Ok(probe_disk(&directory))).await.unwrap_or_else(DiskState::Failed) };
         report_probe(probe, &report_state).await;
         tokio::time::sleep(PROBE_INTERVAL).await;
     }

@@ -20,7 +20,6 @@ mod digest;
 mod disk;
 mod error;
 mod expiring_cache;
-mod file_id;
 #[cfg(feature = "gateway")]
 pub mod gateway;
 mod history;

@@ -35,7 +35,7 @@ enum Command {
         /// The node ID of each shard, as the error of an undecided request names it
         #[arg(required = true, value_name = "ID")]
         ids: Vec<NodeId>,
-        /// The node.uri file of a remaining shard, or directories of such files
+        /// The node.uri file of each remaining shard, or directories of such files
         #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
         shards: Vec<PathBuf>,
     },

@@ -14,10 +14,10 @@ use anyhow::{Context, Result};
 use clap::Args;
 use rand::seq::IndexedRandom;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, StartError, Uri};
+use tercet::{__private::Directory, Address, Node, NodeBuilder, NodeKey, Remote, StartError, Uri};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{disk::OpenDirectory, history::start_history, print_line, uri_files::ADMINISTRATION_URI_FILE};
+use crate::{history::start_history, print_line, uri_files::ADMINISTRATION_URI_FILE};
 
 /// The file in a node's directory that holds the URI of its object.
 pub const URI_FILE: &str = "node.uri";
@@ -95,13 +95,13 @@ impl NodeOptions {
         if !has_predecessor {
             acquire_lock(&lock, LOCK_TIMEOUT).await.with_context(describe_error)?;
         }
-        let open_directory = OpenDirectory::open(directory)?;
+        let open_directory = Directory::open(directory)?;
         let node = self.start_node(add_loader.unwrap_or(&|builder| builder), has_predecessor).await?;
         // The predecessor can write to the directory until it has exited.
         acquire_lock(&lock, Duration::MAX).await.with_context(describe_error)?;
         let object = host_object(&node).await?;
         // A URI file in an empty mount point would hide that the disk is unmounted.
-        open_directory.check_identity()?;
+        open_directory.check_path()?;
         update_uri_file(&node.publish("build", &object)?, &directory.join(URI_FILE))?;
         update_uri_file(&node.publish_administration("administration")?, &directory.join(ADMINISTRATION_URI_FILE))?;
         drop((open_directory, object));

@@ -12,7 +12,10 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tercet::Bytes;
 
-use crate::{Digest, file_id::FileId};
+use crate::Digest;
+
+/// The stored form of the library's `FileId`, which distinguishes a file from its copies.
+type FileId = [u8; 16];
 
 /// No Protocol Buffers message starts with a zero byte, so no earlier release's file does.
 const MAGIC: &[u8; 16] = b"\0tercet record 2";

@@ -5,6 +5,7 @@ mod repair;
 
 use std::{
     collections::{HashMap, HashSet},
+    convert::Infallible,
     io,
     sync::Arc,
     time::Duration,
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tercet::{Health, Node, NodeId};
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -35,6 +36,10 @@ const MAX_INCOMPLETE_KEYS: usize = 1 << 20;
 const MAP_TIMEOUT: Duration = CONTACT_TIMEOUT.saturating_mul(3);
 /// An acknowledgement waits this long for the map's file. Its caller then asks again.
 const STORAGE_TIMEOUT: Duration = Duration::from_millis(1500);
+const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(10);
+/// The listings take at most 1% of the time, unless one exceeds [`MAX_LISTING_DURATION`], as during a pause.
+const LISTING_IDLE_FACTOR: u32 = 100;
+const MAX_LISTING_DURATION: Duration = Duration::from_secs(10);
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What one shard has for a blob.
@@ -125,10 +130,22 @@ impl Replica {
                 never = self.persist_map() => match never {},
                 never = self.monitor_successor(repair_delay) => match never {},
                 never = self.shards.close_idle_connections() => match never {},
+                never = self.detect_deletions() => match never {},
                 never = self.serve_repairs() => match never {},
                 () = self.wait_for_drain_state(true) => {}
             }
             self.wait_for_drain_state(false).await;
+        }
+    }
+
+    /// Lists the directory periodically, so that deleted files are repaired although no request asks for them.
+    async fn detect_deletions(&self) -> Infallible {
+        let mut duration = Duration::ZERO;
+        loop {
+            sleep(MIN_LISTING_INTERVAL.max(LISTING_IDLE_FACTOR * duration.min(MAX_LISTING_DURATION))).await;
+            let start = Instant::now();
+            _ = self.store.list_files(|_| false).await;
+            duration = start.elapsed();
         }
     }
 
@@ -183,7 +200,10 @@ impl Replica {
 
     /// Merges `other_map` into this shard's map, and returns the result.
     pub fn merge_map(&self, other_map: &ShardMap) -> ShardMap {
-        self.shards.update_map(|map| map.merge_changes(other_map));
+        // A provisional map is one client's own.
+        if other_map.version().number > 0 {
+            self.shards.update_map(|map| map.merge_changes(other_map));
+        }
         ShardMap::clone(&self.shards.map())
     }
 
@@ -196,7 +216,7 @@ impl Replica {
         let describe_copy = |(digest, authority)| match found_digests.contains(&digest) {
             true if state.unconfirmed_digests.contains(&digest) => BlobCopy::Unconfirmed,
             true => BlobCopy::Present,
-            false if self.store.has_damaged_blob(digest) => BlobCopy::Absent(Authority::None),
+            false if self.store.is_damaged(Key::Blob(digest)) => BlobCopy::Absent(Authority::None),
             false => BlobCopy::Absent(authority),
         };
         Ok(digests.into_iter().zip(authorities).map(describe_copy).collect())
@@ -205,7 +225,8 @@ impl Replica {
     pub async fn look_up_record(&self, version: MapVersion, key: Digest) -> Result<(RecordCopy, Authority)> {
         let authority = self.list_authorities(version, [Key::Record(key)])?[0];
         let copy = self.store.read_record(key).await?;
-        self.check_map(version).map(|_| (copy, authority))
+        let is_damaged = self.store.is_damaged(Key::Record(key));
+        self.check_map(version).map(|_| (copy, if is_damaged { Authority::None } else { authority }))
     }
 
     fn list_authorities(&self, version: MapVersion, keys: impl IntoIterator<Item = Key>) -> Result<Vec<Authority>> {

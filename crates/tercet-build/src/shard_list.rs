@@ -74,17 +74,31 @@ impl ListFollower {
 
     async fn apply_list(&mut self) {
         let uris = self.list.borrow().clone();
-        if self.shards.map().version().number == 0
-            && let Some(new_map) = find_first_map(&self.node, &uris).await
-        {
-            self.shards.update_map(|map| if map.version().number == 0 { new_map } else { map.merge_changes(&new_map) });
+        let map = self.shards.map();
+        if map.version().number == 0 {
+            // A shard that has left the list during an upgrade has the only copies of its files. The first map removes it.
+            self.applied_uris = map.list_uris().filter(|uri| !has_node(&uris, uri)).cloned().collect();
+            if let Some(new_map) = find_first_map(&self.node, &uris, &self.applied_uris).await {
+                let is_replaced = |map: &ShardMap| map.version().number == 0 && new_map.version().number == 0;
+                self.shards
+                    .update_map(|map| if is_replaced(map) { new_map.clone() } else { map.merge_changes(&new_map) });
+            }
         }
         if self.shards.map().version().number == 0 {
             return;
         }
         let previous_uris = std::mem::replace(&mut self.applied_uris, uris.clone());
         self.pending_uris.retain(|uri| uris.contains(uri));
-        self.pending_uris.extend(uris.iter().filter(|uri| !previous_uris.contains(uri)).cloned());
+        // A concurrent change of its entry can have brought back the previous URI of a shard.
+        let map = self.shards.map();
+        let is_unreachable = |id| {
+            map.find_status(id).is_some_and(|status| status != ShardStatus::Removed)
+                && get_member(self.shards.members(), id).is_err()
+        };
+        let is_new = |uri: &&Uri| {
+            (!previous_uris.contains(uri) || is_unreachable(uri.node_id())) && !self.pending_uris.contains(uri)
+        };
+        self.pending_uris.extend(Vec::from_iter(uris.iter().filter(is_new).cloned()));
         self.add_pending_shards().await;
         let ids = HashSet::<_>::from_iter(uris.iter().map(Uri::node_id));
         for id in previous_uris.iter().map(Uri::node_id).filter(|id| !ids.contains(id)) {
@@ -97,10 +111,13 @@ impl ListFollower {
         self.pending_uris.retain(|uri| !map.has_uri(uri));
         let mut new_uris = Vec::new();
         for (uri, contact) in fetch_maps(&self.node, &self.pending_uris).collect::<Vec<_>>().await {
-            if let Contact::Map(other_map) = contact {
-                self.shards.update_map(|map| map.merge_changes(&other_map));
-                new_uris.push(uri);
+            match contact {
+                Contact::Map(other_map) => self.shards.update_map(|map| map.merge_changes(&other_map)),
+                // It counts as down until its upgrade, so its files are not missing.
+                Contact::OldRelease => {}
+                Contact::Failed => continue,
             }
+            new_uris.push(uri);
         }
         if !new_uris.is_empty() {
             self.pending_uris.retain(|uri| !new_uris.contains(uri));
@@ -122,6 +139,10 @@ impl ListFollower {
     }
 }
 
+fn has_node(uris: &[Uri], uri: &Uri) -> bool {
+    uris.iter().any(|other_uri| other_uri.node_id() == uri.node_id())
+}
+
 /// The result of asking a shard for its map.
 pub enum Contact {
     Map(ShardMap),
@@ -133,14 +154,16 @@ pub enum Contact {
 /// Returns the map of any of the shards of `uris`. Only if each answers that it has none, one is created.
 ///
 /// A shard of an old release would block each write with a map, so the result is provisional beside one.
-async fn find_first_map(node: &Node, uris: &[Uri]) -> Option<ShardMap> {
+/// The shards of `unlisted_uris` are in a new map too, whether or not they answer.
+async fn find_first_map(node: &Node, listed_uris: &[Uri], unlisted_uris: &[Uri]) -> Option<ShardMap> {
+    let uris = &[listed_uris, unlisted_uris].concat();
     let (mut contacts, mut has_old_release, mut has_failure) = (fetch_maps(node, uris), false, false);
-    while let Some((_, contact)) = contacts.next().await {
+    while let Some((uri, contact)) = contacts.next().await {
         match contact {
             Contact::Map(map) if map.version().number > 0 => return Some(map),
             Contact::Map(_) => {}
             Contact::OldRelease => has_old_release = true,
-            Contact::Failed => has_failure = true,
+            Contact::Failed => has_failure |= listed_uris.contains(&uri),
         }
     }
     (!has_failure).then(|| match has_old_release {

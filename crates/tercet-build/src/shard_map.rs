@@ -240,8 +240,11 @@ impl ShardMap {
         ))
     }
 
-    /// Returns the map that has the changes of both.
+    /// Returns the map that has the changes of both. The shards of a provisional map join `other`, with their files.
     pub(crate) fn merge_changes(&self, other: &Self) -> Self {
+        if self.version.number == 0 && other.version.number > 0 {
+            return other.add_shards(self.list_uris().filter(|uri| other.find_status(uri.node_id()).is_none()), &[]);
+        }
         self.merge_entries(other.entries.values().cloned())
     }
 

@@ -1,5 +1,7 @@
 //! A directory of blobs, each named by its digest, and of small records, each named by a key.
 
+mod inventory;
+
 use std::{
     collections::HashSet,
     fs::{self, File},
@@ -11,15 +13,17 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tempfile::NamedTempFile;
-use tercet::{ByteStream, FileOptions, Node};
+use tercet::{
+    __private::{Directory, FileId, StagedFile},
+    ByteStream, FileOptions, Node,
+};
 use tokio::{runtime::Runtime, sync::watch};
 use tokio_util::sync::CancellationToken;
 
+use self::inventory::{Inventory, NameHash};
 use crate::{
     BuildError, Digest, HashFunction, Key, Record, RecordCopy, Result,
-    disk::{DiskState, OpenDirectory, ReadMonitor, check_disk, describe_stall, monitor_disk},
-    file_id::read_file_id,
+    disk::{DiskState, ReadMonitor, check_disk, describe_stall, monitor_disk, probe_disk},
     run_blocking,
 };
 
@@ -42,15 +46,12 @@ static WRITE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect
 /// Stores blobs and records. Whatever it has confirmed survives a power loss.
 #[derive(Clone)]
 pub struct Store {
-    directory: Arc<OpenDirectory>,
+    directory: Arc<Directory>,
     /// The files whose directory entries are not yet durable.
     unsynced_paths: Arc<Mutex<Vec<PathBuf>>>,
     /// Orders renames with removals. No search takes it, because a stalled disk blocks its holder.
     rename_lock: Arc<Mutex<()>>,
-    /// The files that were found to be unreadable, corrupt or out of date. They count as absent until a write.
-    damaged_paths: Arc<Mutex<HashSet<PathBuf>>>,
-    /// The number of blobs that were found to be damaged.
-    damage: watch::Sender<u64>,
+    inventory: Arc<Inventory>,
     reads: Arc<ReadMonitor>,
     /// While it is set, writes fail at once, so that they go to other shards.
     is_stalled: watch::Sender<bool>,
@@ -62,27 +63,21 @@ impl Store {
     /// Opens or creates the store in `directory`, and removes the uploads that a crash interrupted.
     pub fn open(directory: &Path) -> io::Result<Self> {
         LazyLock::force(&WRITE_RUNTIME);
-        fs::create_dir_all(directory)?;
-        for entry in fs::read_dir(directory)? {
-            let entry = entry?;
-            if is_upload_name(&entry.file_name().to_string_lossy()) {
+        let (directory, inventory) = (Directory::create(directory, 0o777)?, Inventory::default());
+        for name in directory.list_names()? {
+            let name = name?;
+            if is_upload_name(&name.to_string_lossy()) {
                 // A read-only disk still serves its blobs.
-                _ = fs::remove_file(entry.path());
-            }
-        }
-        // Any of these can be new. One that this process cannot open is not, nor is one on a read-only file system.
-        for ancestor in directory.canonicalize()?.ancestors().flat_map(File::open) {
-            match ancestor.sync_all() {
-                Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::INVAL | Errno::ROFS)) => {}
-                result => result?,
+                _ = directory.remove_file(name);
+            } else if name.to_str().and_then(parse_file_name).is_some() {
+                inventory.add_file(inventory.hash_name(&name));
             }
         }
         Ok(Self {
-            directory: OpenDirectory::open(directory)?.into(),
+            directory: directory.into(),
             unsynced_paths: Arc::default(),
             rename_lock: Arc::default(),
-            damaged_paths: Arc::default(),
-            damage: watch::Sender::default(),
+            inventory: inventory.into(),
             reads: Arc::default(),
             is_stalled: watch::Sender::new(false),
             disk_failure: Arc::default(),
@@ -119,7 +114,7 @@ impl Store {
 
     /// Returns what [`Self::write_map_file`] has stored.
     pub fn load_map_file(&self) -> io::Result<Option<Vec<u8>>> {
-        match fs::read(self.directory.path.join(MAP_FILE)) {
+        match fs::read(self.directory.path().join(MAP_FILE)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound || is_file_unreadable(&error) => Ok(None),
             result => result.map(Some),
         }
@@ -129,7 +124,7 @@ impl Store {
     pub async fn write_map_file(&self, content: String) -> Result<()> {
         let (store, content) = (self.clone(), tercet::Bytes::from(content));
         self.abandon_if_stalled(async move {
-            let [path, reserve_path] = [MAP_FILE, MAP_RESERVE_FILE].map(|name| store.directory.path.join(name));
+            let [path, reserve_path] = [MAP_FILE, MAP_RESERVE_FILE].map(|name| store.directory.path().join(name));
             let write_map = || {
                 let content = content.clone();
                 store.write_file(path.clone(), move |_| Ok(content.into()), |_| Ok(true))
@@ -147,7 +142,7 @@ impl Store {
 
     /// Extends [`MAP_RESERVE_FILE`] as far as the disk allows.
     async fn reserve_map_space(&self) {
-        let path = self.directory.path.join(MAP_RESERVE_FILE);
+        let path = self.directory.path().join(MAP_RESERVE_FILE);
         let extend_file = move || {
             let mut file = File::options().create(true).append(true).open(path)?;
             // A file system can compress zeros.
@@ -160,23 +155,26 @@ impl Store {
 
     /// Returns a receiver of [`Self::count_damage`].
     pub fn subscribe_to_damage(&self) -> watch::Receiver<u64> {
-        self.damage.subscribe()
+        self.inventory.damage.subscribe()
     }
 
-    /// Returns the number of blobs that this process has found to be damaged.
+    /// Returns the number of times that this process has found files to be damaged or deleted.
     pub fn count_damage(&self) -> u64 {
-        *self.damage.borrow()
+        *self.inventory.damage.borrow()
     }
 
-    /// Returns whether this process has found the blob `digest` to be damaged, and has not stored it since.
-    pub fn has_damaged_blob(&self, digest: Digest) -> bool {
-        let damaged_paths = self.damaged_paths.lock();
-        !damaged_paths.is_empty() && damaged_paths.contains(&self.locate_file(digest))
+    /// Returns whether this process has found the file of `key` to be damaged, and has not stored it since.
+    pub fn is_damaged(&self, key: Key) -> bool {
+        let locate_key = || match key {
+            Key::Blob(digest) => self.locate_file(digest),
+            Key::Record(digest) => self.locate_record(digest),
+        };
+        self.has_damaged_file() && self.inventory.is_damaged(self.inventory.hash_path(&locate_key()))
     }
 
     /// Returns whether this process has found any file to be damaged, and has not stored it since.
     pub fn has_damaged_file(&self) -> bool {
-        !self.damaged_paths.lock().is_empty()
+        self.inventory.has_damage()
     }
 
     /// Returns those of `digests` that are stored durably.
@@ -185,12 +183,12 @@ impl Store {
         self.access_files(move || {
             let mut found_digests = Vec::new();
             for digest in digests {
-                if store.inspect_blob(digest)?.is_some() && !store.has_damaged_blob(digest) {
+                if store.inspect_blob(digest)?.is_some() && !store.is_damaged(Key::Blob(digest)) {
                     found_digests.push(digest);
                 }
             }
             if found_digests.iter().any(|&digest| store.unsynced_paths.lock().contains(&store.locate_file(digest))) {
-                store.sync_directory()?;
+                store.directory.synchronize()?;
             }
             Ok(found_digests)
         })
@@ -198,24 +196,39 @@ impl Store {
     }
 
     /// Returns the blobs and records whose hashes satisfy `is_selected`. Dropping the future ends the scan.
+    ///
+    /// It also detects each deleted file.
     pub async fn list_files(&self, is_selected: impl Fn(Digest) -> bool + Send + 'static) -> Result<Vec<Key>> {
         let (store, token) = (self.clone(), CancellationToken::new());
         let _cancel_guard = token.clone().drop_guard();
         self.access_files(move || {
-            let mut keys = Vec::new();
-            for entry in store.directory.path.read_dir()?.take_while(|_| !token.is_cancelled()) {
-                let entry = entry?;
-                match entry.file_name().to_str().and_then(parse_file_name).filter(|key| is_selected(key.digest())) {
+            let (mut keys, mut unseen_names) = (Vec::new(), store.inventory.list_stored());
+            for name in store.directory.list_names()? {
+                let name = Some(name?).filter(|_| !token.is_cancelled()).ok_or(BuildError::Cancelled)?;
+                unseen_names.remove(&store.inventory.hash_name(&name));
+                match name.to_str().and_then(parse_file_name).filter(|key| is_selected(key.digest())) {
                     Some(Key::Blob(digest)) => {
-                        let metadata = store.read_blob_metadata(&entry.path())?;
+                        let metadata = store.read_blob_metadata(&store.directory.path().join(name))?;
                         keys.extend(metadata.map(|metadata| Key::Blob(Digest { size: metadata.len(), ..digest })));
                     }
                     key => keys.extend(key),
                 }
             }
+            store.confirm_deletions(unseen_names)?;
             Ok(keys)
         })
         .await
+    }
+
+    /// A listing can miss a file that is replaced meanwhile, so only those of `names` count that a second one misses too.
+    fn confirm_deletions(&self, mut names: HashSet<NameHash>) -> io::Result<()> {
+        if !names.is_empty() {
+            for name in self.directory.list_names()? {
+                names.remove(&self.inventory.hash_name(&name?));
+            }
+            self.inventory.record_deletions(names);
+        }
+        Ok(())
     }
 
     /// Returns the content of the blob `digest`, which the receiver must verify.
@@ -288,16 +301,17 @@ impl Store {
         V: Future<Output = Result<T>> + Send,
     {
         let name = format!("{UPLOAD_PREFIX}{}", &hex::encode(digest.hash)[..UPLOAD_SUFFIX_LENGTH]);
-        let (store, path) = (self.clone(), self.directory.path.join(name));
+        let (store, path) = (self.clone(), self.directory.path().join(name));
         self.abandon_if_stalled(async move {
             let directory = store.directory.clone();
-            let upload = store.access_files(move || Ok(create_upload(&directory.path)?)).await?;
+            let upload = store.access_files(move || Ok(create_upload(&directory)?)).await?;
             save_file(path.clone()).await?;
             // Under a name of its own, no other upload can replace the file after its verification.
             let claim_file = move || {
-                fs::rename(path, upload.path())?;
-                let file = File::open(upload.path())?;
-                file.set_permissions(upload.as_file().metadata()?.permissions())?;
+                let upload_path = path.with_file_name(upload.name().unwrap_or_default());
+                fs::rename(path, &upload_path)?;
+                let file = File::open(upload_path)?;
+                file.set_permissions(upload.file().metadata()?.permissions())?;
                 Ok((file, upload))
             };
             let (file, upload) = store.access_files(claim_file).await?;
@@ -311,7 +325,7 @@ impl Store {
     pub async fn read_record(&self, key: Digest) -> Result<RecordCopy> {
         let (store, path) = (self.clone(), self.locate_record(key));
         self.access_files(move || match store.reads.watch_read(|| store.load_record(key, &path))? {
-            copy if !copy.has_version() && store.damaged_paths.lock().contains(&path) => Ok(RecordCopy::Absent),
+            copy if !copy.has_version() && store.is_damaged(Key::Record(key)) => Ok(RecordCopy::Absent),
             copy => Ok(copy),
         })
         .await
@@ -320,7 +334,7 @@ impl Store {
     /// Stores `record` under `key`, unless a later version is there.
     pub async fn write_record(&self, key: Digest, record: Record) -> Result<()> {
         let (store, path, version) = (self.clone(), self.locate_record(key), record.version);
-        let encode_record = move |file: &File| Ok(record.encode_file(key, read_file_id(file)?).into());
+        let encode_record = move |file: &File| Ok(record.encode_file(key, FileId::read(file)?.to_bytes()).into());
         let reader = self.clone();
         let is_replaceable = move |path: &Path| {
             Ok(reader.load_record(key, path)?.as_record().is_none_or(|stored| stored.version <= version))
@@ -339,7 +353,7 @@ impl Store {
                 .is_some_and(|stored| *stored == record || record.version > 0 && stored.version > 0));
         }
         let (store, path, new_record) = (self.clone(), self.locate_record(key), record.clone());
-        let encode_record = move |file: &File| Ok(new_record.encode_file(key, read_file_id(file)?).into());
+        let encode_record = move |file: &File| Ok(new_record.encode_file(key, FileId::read(file)?.to_bytes()).into());
         let reader = self.clone();
         let is_replaceable = move |path: &Path| Ok(reader.load_record(key, path)?.is_replaced_by(&record));
         self.abandon_if_stalled(async move { store.write_file(path, encode_record, is_replaceable).await }).await?;
@@ -353,9 +367,14 @@ impl Store {
             let (_lock, copy) = (store.rename_lock.lock(), store.load_record(key, &path)?);
             let is_obsolete =
                 copy != RecordCopy::Absent && copy.as_record().is_none_or(|stored| stored.version < version);
-            // A copy with a version hides no later one.
-            if is_obsolete && fs::remove_file(&path).is_err() && !copy.has_version() {
-                store.damaged_paths.lock().insert(path);
+            let name = store.inventory.hash_path(&path);
+            if is_obsolete {
+                store.inventory.remove_file(name);
+                // A copy with a version hides no later one.
+                if fs::remove_file(&path).is_err() && !copy.has_version() {
+                    store.inventory.add_file(name);
+                    store.inventory.record_damage(name);
+                }
             }
             Ok(())
         };
@@ -373,17 +392,17 @@ impl Store {
         let directory = self.directory.clone();
         let (data, upload) = self
             .access_files(move || {
-                let upload = create_upload(&directory.path)?;
-                Ok((create_content(upload.as_file())?, upload))
+                let upload = create_upload(&directory)?;
+                Ok((create_content(upload.file())?, upload))
             })
             .await?;
-        data.write_to_file_and_sync(upload.as_file().try_clone()?).await?;
+        data.write_to_file_and_sync(upload.file().try_clone()?).await?;
         self.commit_upload(upload, path, is_replaceable).await
     }
 
     async fn commit_upload(
         &self,
-        upload: NamedTempFile,
+        upload: StagedFile,
         path: PathBuf,
         is_replaceable: impl FnOnce(&Path) -> io::Result<bool> + Send + 'static,
     ) -> Result<()> {
@@ -392,11 +411,13 @@ impl Store {
             let lock = store.rename_lock.lock();
             store.unsynced_paths.lock().push(path.clone());
             if is_replaceable(&path)? {
-                upload.persist(&path).map_err(io::Error::from)?;
-                store.damaged_paths.lock().remove(&path);
+                upload.rename(&store.directory, path.file_name().unwrap_or_default())?;
+                if !path.ends_with(MAP_FILE) {
+                    store.inventory.add_file(store.inventory.hash_path(&path));
+                }
             }
             drop(lock);
-            store.sync_directory()?;
+            store.directory.synchronize()?;
             store.unsynced_paths.lock().retain(|unsynced_path| *unsynced_path != path);
             Ok(())
         })
@@ -414,11 +435,30 @@ impl Store {
     }
 
     fn read_blob_metadata(&self, path: &Path) -> io::Result<Option<fs::Metadata>> {
-        match self.reads.watch_read(|| path.metadata()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        match self.reads.watch_read(|| self.find_file(path, Path::metadata)) {
             Err(error) if is_media_error(&error) => {
-                self.record_damage(path.into(), Some(self.check_file_error(error)?));
+                self.record_damage(path, Some(self.check_file_error(error)?));
                 Ok(None)
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the result of `read`, or `None` if the blob or record at `path` is absent. Either updates the inventory.
+    fn find_file<T>(&self, path: &Path, read: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<Option<T>> {
+        let name = self.inventory.hash_path(path);
+        let was_stored = self.inventory.is_stored(name);
+        match read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                if was_stored {
+                    self.directory.check_path()?;
+                    self.inventory.record_deletions([name]);
+                }
+                Ok(None)
+            }
+            Ok(value) if !was_stored => {
+                self.inventory.add_file(name);
+                Ok(Some(value))
             }
             result => result.map(Some),
         }
@@ -429,7 +469,7 @@ impl Store {
         let path = self.locate_file(digest);
         match File::open(&path).and_then(|file| Ok((Digest::hash_reader(digest.function, &file)?, file))) {
             Ok((actual_digest, file)) if actual_digest.hash == digest.hash => {
-                self.damaged_paths.lock().remove(&path);
+                self.inventory.add_file(self.inventory.hash_path(&path));
                 Ok(Some((actual_digest, file)))
             }
             result => self.discard_blob(path, inode, result.err()).map(|()| None),
@@ -444,26 +484,23 @@ impl Store {
         let read_error = read_error.map(|error| self.check_file_error(error)).transpose()?;
         let (_lock, is_corrupt) = (self.rename_lock.lock(), read_error.is_none());
         if path.metadata().is_ok_and(|metadata| metadata.ino() == inode) {
-            self.record_damage(path.clone(), read_error);
-            if is_corrupt {
-                _ = fs::remove_file(path);
+            self.record_damage(&path, read_error);
+            if is_corrupt && fs::remove_file(&path).is_ok() {
+                self.inventory.remove_file(self.inventory.hash_path(&path));
             }
         }
         Ok(())
     }
 
-    fn record_damage(&self, path: PathBuf, read_error: Option<io::Error>) {
-        let mut damaged_paths = self.damaged_paths.lock();
-        if !damaged_paths.contains(&path) {
+    fn record_damage(&self, path: &Path, read_error: Option<io::Error>) {
+        if self.inventory.record_damage(self.inventory.hash_path(path)) {
             tracing::warn!(?path, ?read_error, "a blob cannot be read or does not match its digest");
-            damaged_paths.insert(path);
-            self.damage.send_modify(|count| *count += 1);
         }
     }
 
     /// Returns `Ok(error)` if one file is at fault. A disk that fails as a whole says nothing about its files.
     fn check_file_error(&self, error: io::Error) -> io::Result<io::Error> {
-        let is_disk_failed = || matches!(self.directory.probe_disk(), DiskState::Failed(_));
+        let is_disk_failed = || matches!(probe_disk(&self.directory), DiskState::Failed(_));
         if !is_file_unreadable(&error) || is_media_error(&error) && is_disk_failed() { Err(error) } else { Ok(error) }
     }
 
@@ -471,13 +508,12 @@ impl Store {
         let decode_file = |mut file: File| {
             let mut content = Vec::new();
             file.read_to_end(&mut content)?;
-            let copy = RecordCopy::decode_file(key, read_file_id(&file)?, content.into());
+            let copy = RecordCopy::decode_file(key, FileId::read(&file)?.to_bytes(), content.into());
             Ok::<_, io::Error>(copy.check_change_time(&file.metadata()?))
         };
-        match File::open(path).and_then(decode_file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(RecordCopy::Absent),
+        match self.find_file(path, |path| File::open(path).and_then(decode_file)) {
+            Ok(copy) => Ok(copy.unwrap_or(RecordCopy::Absent)),
             Err(error) => self.check_file_error(error).map(|_| RecordCopy::Damaged),
-            copy => copy,
         }
     }
 
@@ -501,16 +537,12 @@ impl Store {
     ) -> Result<T> {
         let directory = self.directory.clone();
         run_blocking(move || {
-            directory.check_identity()?;
+            directory.check_path()?;
             let result = operation();
-            directory.check_identity()?;
+            directory.check_path()?;
             result
         })
         .await
-    }
-
-    fn sync_directory(&self) -> io::Result<()> {
-        File::open(&self.directory.path)?.sync_all()
     }
 
     fn locate_file(&self, digest: Digest) -> PathBuf {
@@ -518,7 +550,7 @@ impl Store {
             HashFunction::Blake3 => "",
             HashFunction::Sha256 => SHA256_PREFIX,
         };
-        self.directory.path.join(format!("{prefix}{}", hex::encode(digest.hash)))
+        self.directory.path().join(format!("{prefix}{}", hex::encode(digest.hash)))
     }
 
     fn locate_record(&self, key: Digest) -> PathBuf {
@@ -538,8 +570,8 @@ fn parse_file_name(name: &str) -> Option<Key> {
     }
 }
 
-fn create_upload(directory: &Path) -> io::Result<NamedTempFile> {
-    tempfile::Builder::new().prefix(UPLOAD_PREFIX).rand_bytes(UPLOAD_SUFFIX_LENGTH).tempfile_in(directory)
+fn create_upload(directory: &Arc<Directory>) -> io::Result<StagedFile> {
+    StagedFile::create(directory, UPLOAD_PREFIX, 0o600)
 }
 
 fn is_upload_name(name: &str) -> bool {

@@ -19,7 +19,7 @@ answer, and none of those that answer can have lost a file (`ShardMap::is_covere
 | A shard has caught up | The same, with repairs that began after its start and after its latest damaged file. |
 | It is still caught up for a key | No shard whose entry has changed since then ranks among the key's first three. |
 | A blob is absent, or a record is the latest | Two candidates that have caught up answer, or the answers cover the map. All answers follow the map's latest mark. |
-| A file is damaged | It has the wrong hash, or cannot be read although the disk takes a write. Damage starts a repair, and is no denial. |
+| A file is damaged | It has been deleted, has the wrong hash, or cannot be read although the disk takes a write. Damage starts a repair, and is no denial. |
 
 | Who changes the map | How |
 |---|---|

@@ -165,8 +165,11 @@ async fn client_that_reaches_no_shard_adds_none_to_the_map() {
 
 #[tokio::test]
 async fn shard_detects_another_uri_in_a_map_with_its_version() {
-    let fixture = Fixture::start_shards(3).await;
+    let mut fixture = Fixture::start_shards(3).await;
     let (shards, uris) = (connect_shards(&fixture.cluster).await, load_shard_uris(&fixture.cluster));
+    // No list may have the shard, since it would restore its URI.
+    fixture.cluster.schedulers[0].send_signal(Signal::KILL).unwrap();
+    fixture.client = connect_with_uris(&fixture, &uris[..1]).await;
     wait_for_map_files(&fixture).await;
     // Of two concurrent changes of a URI, the greater wins.
     let new_uri = uris[2].with_addresses([tercet::Address::Ip(([127, 99, 0, 1], 9).into())]).expose();
@@ -176,6 +179,21 @@ async fn shard_detects_another_uri_in_a_map_with_its_version() {
     assert!(new_map != map && new_map.version() == map.version());
     shards[0].check_map(map.version(), Some(MapRequirement::Stored)).await.unwrap().unwrap();
     wait_until(|| *fixture.client.shard_map() == new_map).await;
+}
+
+/// As when a shard is marked as down while a list changes its URI.
+#[tokio::test]
+async fn list_restores_the_uri_of_a_shard_that_a_concurrent_change_has_replaced() {
+    let mut fixture = Fixture::start_shards(3).await;
+    let (shards, uris) = (connect_shards(&fixture.cluster).await, load_shard_uris(&fixture.cluster));
+    let old_uri = uris[2].with_addresses([tercet::Address::Ip(([127, 99, 0, 1], 9).into())]).expose();
+    let text = serde_json::to_string(&*fixture.client.shard_map()).unwrap().replace(&uris[2].expose(), &old_uri);
+    fixture.kill_shard(2).await;
+    let map = shards[0].exchange_map(serde_json::from_str(&text).unwrap()).await.unwrap().unwrap();
+    wait_until(|| serde_json::to_string(&*fixture.client.shard_map()).unwrap().contains(&old_uri)).await;
+    fixture.cluster.shards[2].restart().await.unwrap();
+    wait_until(|| serde_json::to_string(&*fixture.client.shard_map()).unwrap().contains(&uris[2].expose())).await;
+    assert!(fixture.client.shard_map().version().number > map.version().number);
 }
 
 #[tokio::test]

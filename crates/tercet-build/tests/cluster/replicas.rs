@@ -6,8 +6,8 @@ use futures_util::future::join_all;
 use rustix::process::{Resource, Signal};
 use tercet::{ByteStream, Bytes, Node, Uri};
 use tercet_build::{
-    BuildError, Client, Digest, HashFunction, Record, ShardMap, ShardSet, ShardStatus, cluster::list_uri_files,
-    role::load_uris,
+    Authority, BuildError, Client, Digest, HashFunction, Record, RecordCopy, ShardMap, ShardSet, ShardStatus,
+    cluster::list_uri_files, role::load_uris,
 };
 use tokio::{io::AsyncWriteExt, sync::watch};
 
@@ -444,6 +444,28 @@ async fn corrupt_copy_is_replaced_from_the_other() {
         assert_eq!(connect_client(&fixture.cluster).await.download_bytes(digest).await.unwrap(), "content");
         wait_until(|| fs::read(&path).is_ok_and(|content| content == b"content")).await;
     }
+}
+
+#[tokio::test]
+async fn files_that_are_deleted_on_one_running_shard_are_repaired_and_not_denied() {
+    let fixture = Fixture::start_shards(3).await;
+    let texts = Vec::from_iter(fixture.select_texts("text", |candidates| candidates[2] == 2).take(10));
+    store_texts(&fixture.client, &texts, "record").await;
+    fixture.replace_data(0, None);
+    wait_until(|| texts.iter().all(|text| fixture.list_blob_holders(hash_text(text)).len() >= 2)).await;
+
+    let (texts, key) =
+        ([fixture.select_texts("new", |candidates| candidates[2] == 2).next().unwrap()], hash_text("key"));
+    store_texts(&fixture.client, &texts, "record").await;
+    fixture.client.write_record(key, "record".into()).await.unwrap();
+    fixture.kill_shard(1).await;
+    let (digest, version) = (hash_text(&texts[0]), fixture.client.shard_map().version());
+    fs::remove_file(locate_shard_blob(fixture.directory.path(), 0, digest)).unwrap();
+    fs::remove_file(locate_shard_record(fixture.directory.path(), 0, key)).unwrap();
+    let shard = connect_to_uris(&load_shard_uris(&fixture.cluster)[..1]).await.remove(0);
+    let (copy, authority) = shard.look_up_record(version, key).await.unwrap().unwrap();
+    assert!(copy != RecordCopy::Absent || authority == Authority::None, "a deleted record is denied");
+    tokio::time::timeout(UNDECIDED_PERIOD, fixture.client.find_blobs(&[digest])).await.expect_err("it has decided");
 }
 
 /// Two shards refuse the blobs, so each of the others has some of which it is no candidate.

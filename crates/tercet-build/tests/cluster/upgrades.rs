@@ -1,12 +1,18 @@
 //! A client of this release works while some shards still run release 0.3.0.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
-use tercet::{ByteStream, Bytes, Context, Node, NodeKey};
+use futures_util::future::join_all;
+use tercet::{ByteStream, Bytes, Context, Node, NodeKey, ReplicaSet, Uri};
 use tercet_build::{
-    Blob, BuildError, Client, Digest, Record, RecordCopy, ShardOptions,
+    Blob, BuildError, Client, Digest, Record, RecordCopy, ShardOptions, ShardSet,
     shard::{DiskShard, Shard, ShardRef},
 };
+use tokio::sync::watch;
 
 use crate::{fixture::*, replicas::*, shards::*};
 
@@ -50,11 +56,13 @@ impl OldShard for RestrictedShard {
     }
 }
 
-#[tokio::test]
-async fn client_that_is_upgraded_before_the_shards_serves_requests() {
-    let (directory, mut hosts, mut uris) = (tempfile::tempdir().unwrap(), Vec::new(), Vec::new());
+/// The node of an [`OldShard`], its key and its directory.
+type OldHost = (Node, NodeKey, PathBuf);
+
+async fn start_old_shards(directory: &Path) -> (Vec<OldHost>, Vec<Uri>) {
+    let (mut hosts, mut uris) = (Vec::new(), Vec::new());
     for index in 0..3 {
-        let (key, path) = (NodeKey::generate(), directory.path().join(format!("shard-{index}")));
+        let (key, path) = (NodeKey::generate(), directory.join(format!("shard-{index}")));
         // Any socket of the machine can take an ephemeral port during the restart.
         let address = (allocate_loopback_ip(), 20_000).into();
         let node = Node::builder().key(key.clone()).listen(address).start().await.unwrap();
@@ -62,9 +70,60 @@ async fn client_that_is_upgraded_before_the_shards_serves_requests() {
         uris.push(node.publish("build", &OldShardRef::new(&node, RestrictedShard(shard))).unwrap());
         hosts.push((node, key, path));
     }
+    (hosts, uris)
+}
+
+async fn upgrade_shard((node, key, path): OldHost, uri: &Uri) -> Node {
+    node.shutdown().await;
+    let node = Node::builder().key(key).listen(uri.addresses()[0].to_string().parse().unwrap()).start().await.unwrap();
+    let shard = ShardRef::new(&node, DiskShard::open(&node, &path, ShardOptions::default()).unwrap());
+    assert_eq!(node.publish("build", &shard).unwrap(), *uri);
+    node
+}
+
+/// Returns a client of `uris` that has stored `texts`, and the sender of its list.
+async fn store_on_old_shards(uris: &[Uri], texts: &[String]) -> (Client, watch::Sender<Vec<Uri>>) {
+    let (node, (sender, list)) = (Node::builder().start().await.unwrap(), watch::channel(uris.to_vec()));
+    let client = Client::from_members(ShardSet::connect(&node, list).await, ReplicaSet::new(&node, []));
+    store_texts(&client, texts, "record").await;
+    (client, sender)
+}
+
+#[tokio::test]
+async fn shard_that_leaves_the_list_during_an_upgrade_copies_its_files() {
+    let (directory, texts) = (tempfile::tempdir().unwrap(), list_texts("text"));
+    let (hosts, uris) = start_old_shards(directory.path()).await;
+    let (client, list) = store_on_old_shards(&uris, &texts).await;
+    list.send_replace(uris[1..].to_vec());
+    let nodes = join_all(hosts.into_iter().zip(&uris).map(|(host, uri)| upgrade_shard(host, uri))).await;
+    wait_until(|| client.shard_map().version().number > 0 && client.shard_map().list_holders().count() == 2).await;
+    nodes[0].shutdown().await;
+    check_texts(&client, &texts, "record").await;
+}
+
+#[tokio::test]
+async fn map_from_a_list_without_an_old_shard_causes_no_miss() {
+    let (directory, texts) = (tempfile::tempdir().unwrap(), list_texts("text"));
+    let (mut hosts, uris) = start_old_shards(directory.path()).await;
+    let (client, _list) = store_on_old_shards(&uris, &texts).await;
+    let mut nodes = join_all(hosts.drain(1..).zip(&uris[1..]).map(|(host, uri)| upgrade_shard(host, uri))).await;
+    let _stale_shards = connect_shard_set(&nodes[0], uris[1..].to_vec()).await;
+    wait_until(|| client.shard_map().version().number > 0).await;
+    let later_client = Client::connect(&Node::builder().start().await.unwrap(), &uris, &uris).await.unwrap();
+    for client in [&client, &later_client] {
+        assert_eq!(client.shard_map().active_ids().len(), 3);
+    }
+    nodes.push(upgrade_shard(hosts.remove(0), &uris[0]).await);
+    check_texts(&later_client, &texts, "record").await;
+}
+
+#[tokio::test]
+async fn client_that_is_upgraded_before_the_shards_serves_requests() {
+    let directory = tempfile::tempdir().unwrap();
+    let (hosts, uris) = start_old_shards(directory.path()).await;
     let client = Client::connect(&Node::builder().start().await.unwrap(), &uris, &uris).await.unwrap();
     let (mut records, mut new_nodes) = (HashMap::<String, Bytes>::new(), Vec::new());
-    for (index, (node, key, path)) in hosts.into_iter().enumerate() {
+    for (index, host) in hosts.into_iter().enumerate() {
         for text in (0..10).map(|text_index| format!("{index} {text_index}")) {
             assert!(client.find_blobs(&[hash_text(&text)]).await.unwrap().is_empty());
             client.upload_bytes(hash_text(&text), text.clone().into()).await.unwrap();
@@ -74,12 +133,7 @@ async fn client_that_is_upgraded_before_the_shards_serves_requests() {
             *record = index.to_string().into();
             client.write_record(hash_text(text), record.clone()).await.unwrap();
         }
-        node.shutdown().await;
-        let address = uris[index].addresses()[0].to_string().parse().unwrap();
-        let node = Node::builder().key(key).listen(address).start().await.unwrap();
-        let shard = ShardRef::new(&node, DiskShard::open(&node, &path, ShardOptions::default()).unwrap());
-        assert_eq!(node.publish("build", &shard).unwrap(), uris[index]);
-        new_nodes.push(node);
+        new_nodes.push(upgrade_shard(host, &uris[index]).await);
         for (text, record) in &records {
             assert_eq!(client.confirm_blobs(&[hash_text(text)]).await.unwrap().len(), 1);
             assert_eq!(client.read_record(hash_text(text)).await.unwrap().as_ref(), Some(record));
