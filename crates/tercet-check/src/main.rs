@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use clap::{Args, Parser};
+use clap::{ArgGroup, Args, Parser};
 use tercet_check::{Error, Options, Report, Verdict};
 
 /// Checks recorded histories against Tercet's guarantees.
@@ -64,6 +64,7 @@ struct TimeBounds {
 }
 
 #[derive(Args)]
+#[command(group = ArgGroup::new("delay").arg("max_gift_delay_ms").requires("shared_clock"))]
 struct CheckArguments {
     #[command(flatten)]
     bounds: TimeBounds,

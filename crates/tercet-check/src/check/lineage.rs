@@ -5,7 +5,7 @@ use super::missing::MissingCalls;
 use super::restarts::{Gap, Host};
 use crate::report::add_violation;
 use crate::summary::{ExecutedCall, GivenGift, Grant, Origin, UnansweredCall};
-use crate::{CallId, GiftId, ObjectId, Report};
+use crate::{CallId, GiftId, ObjectId, Options, Report};
 
 /// The constraints on a reference. Lost events leave constraints out and never add one.
 #[derive(Clone, Debug, Default)]
@@ -43,7 +43,7 @@ pub(super) enum Defect {
 }
 
 /// Returns the lineage of each of `index.references`.
-pub(super) fn trace_lineages(index: &Index<'_>, report: &mut Report) -> Vec<Lineage> {
+pub(super) fn trace_lineages(index: &Index<'_>, options: &Options, report: &mut Report) -> Vec<Lineage> {
     let mut lineages: Vec<Option<Lineage>> = vec![None; index.references.len()];
     let mut is_visited = vec![false; index.references.len()];
     // Chains can be a million gifts long, so the depth-first search has an explicit stack.
@@ -61,7 +61,7 @@ pub(super) fn trace_lineages(index: &Index<'_>, report: &mut Report) -> Vec<Line
             add_violation!(report, MalformedHistory, "{} derives from itself", reference.held.id);
         }
         let [given, callee] = parents.map(|parent| Some((&index.references[parent?], lineages[parent?].clone()?)));
-        lineages[current].get_or_insert_with(|| derive_lineage(index, reference, given, callee.unzip().1));
+        lineages[current].get_or_insert_with(|| derive_lineage(index, reference, given, callee.unzip().1, options));
         stack.pop();
     }
     lineages.into_iter().flatten().collect()
@@ -83,6 +83,7 @@ fn derive_lineage(
     reference: &JoinedReference<'_>,
     given: Option<(&JoinedReference<'_>, Lineage)>,
     callee: Option<Lineage>,
+    options: &Options,
 ) -> Lineage {
     let (origin, is_given) = (reference.held.origin, given.is_some());
     let mut lineage = match (origin, given) {
@@ -103,6 +104,7 @@ fn derive_lineage(
         }
     }
     lineage.apply_own_calls(reference, index.get_host(lineage.object));
+    lineage.limit_expiry(reference, options);
     lineage
 }
 
@@ -170,10 +172,14 @@ impl Lineage {
                 0 => UnansweredCall { expiry_us: 0, precedes_early_result: false, ..call },
                 _ => call,
             }));
+    }
 
-        // A lifetime starts no later than the first call under it.
-        if let (Some(execution), Some(lifetime_ms)) = (reference.execution, self.grant.lifetime_ms) {
-            let expiry_us = execution.first_run_us.saturating_add(u64::from(lifetime_ms) * 1000);
+    /// A lifetime starts no later than the first call under it, or the confirmation of a reference that has it.
+    fn limit_expiry(&mut self, reference: &JoinedReference<'_>, options: &Options) {
+        let confirmed_us = reference.held.working_since_us.filter(|_| options.shared_clock);
+        let start_us = find_minimum(confirmed_us, reference.execution.map(|execution| execution.first_run_us));
+        if let (Some(start_us), Some(lifetime_ms)) = (start_us, self.grant.lifetime_ms) {
+            let expiry_us = start_us.saturating_add(u64::from(lifetime_ms) * 1000);
             self.expiry_us = find_minimum(self.expiry_us, Some(expiry_us));
         }
     }

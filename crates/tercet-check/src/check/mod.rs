@@ -29,7 +29,7 @@ pub(crate) fn check_summaries(summaries: &[Summary], options: &Options) -> Repor
     summaries.iter().for_each(|summary| report.add_report(&summary.report));
     let persistent = PersistentObjects::join(summaries, options, &mut report);
     let index = Index::build(summaries, &persistent, &mut report);
-    let lineages = lineage::trace_lineages(&index, &mut report);
+    let lineages = lineage::trace_lineages(&index, options, &mut report);
     let mut skips = SkipChecker::default();
     for (reference, lineage) in index.references.iter().zip(&lineages) {
         check_validity(reference, lineage, &mut report);

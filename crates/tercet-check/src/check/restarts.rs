@@ -12,6 +12,8 @@ use crate::{ObjectId, Options, ReferenceId, Report};
 pub(super) struct Host<'a> {
     incarnations: Vec<Incarnation<'a>>,
     pub is_persistent: bool,
+    /// Further starts may have run before, between or after `incarnations`.
+    may_lack_starts: bool,
     /// The times of the creation and of a drop before the node's exit.
     pub lifetime_us: Option<(u64, u64)>,
 }
@@ -35,7 +37,7 @@ pub(super) enum Gap {
 impl<'a> Host<'a> {
     pub fn from_creator(summary: &'a Summary, lifetime_us: Option<(u64, u64)>) -> Self {
         let incarnations = vec![Incarnation { summary, loaded_us: Some(0), epoch_offset: 0 }];
-        Self { incarnations, is_persistent: false, lifetime_us }
+        Self { incarnations, is_persistent: false, may_lack_starts: false, lifetime_us }
     }
 
     pub fn get_first_summary(&self) -> &'a Summary {
@@ -47,7 +49,7 @@ impl<'a> Host<'a> {
     }
 
     pub fn is_truncated(&self) -> bool {
-        self.incarnations.iter().any(|incarnation| incarnation.summary.truncated)
+        self.may_lack_starts || self.incarnations.iter().any(|incarnation| incarnation.summary.truncated)
     }
 
     pub fn is_same_node(&self, other: &Self) -> bool {
@@ -67,7 +69,10 @@ impl<'a> Host<'a> {
         let first_index = earlier_epoch.map_or(0, find_index);
         let last_index = later_epoch.map_or(self.incarnations.len() - 1, find_index);
         let incarnations = self.incarnations.get(first_index..=last_index)?;
-        if incarnations.split_last()?.1.iter().any(|incarnation| incarnation.summary.truncated) {
+        let is_within_one_start = earlier_epoch.and(later_epoch).is_some() && first_index == last_index;
+        if (self.may_lack_starts && !is_within_one_start)
+            || incarnations.split_last()?.1.iter().any(|incarnation| incarnation.summary.truncated)
+        {
             return Some(Gap::Truncated);
         }
         let loaded_us = incarnations.iter().filter_map(|incarnation| incarnation.loaded_us).nth(1)?;
@@ -124,6 +129,7 @@ impl<'a> PersistentObjects<'a> {
             // The first and the last call of each reference start an epoch.
             epoch_offset += 2 * executions.len() as u32 + 1;
         }
-        self.hosts.insert(id, Host { incarnations, is_persistent: true, lifetime_us: None });
+        let may_lack_starts = options.missing_histories;
+        self.hosts.insert(id, Host { incarnations, is_persistent: true, may_lack_starts, lifetime_us: None });
     }
 }

@@ -67,7 +67,7 @@ struct Importer<'a> {
     numbers: HashMap<String, u64>,
     calls: HashMap<&'a str, CallId>,
     call_counts: HashMap<ReferenceId, u32>,
-    /// Calls whose `run` has no reply digest, which marks them as streaming.
+    /// Calls whose `send` says so, or whose `run` has no reply digest.
     streaming_calls: HashSet<&'a str>,
 }
 
@@ -75,7 +75,8 @@ impl<'a> Importer<'a> {
     /// Assigns positions in a first pass, since a `run` line can precede its `send` line.
     fn register_call(&mut self, event: &'a JsonEvent) {
         match event {
-            JsonEvent::Send { call, reference, .. } => {
+            JsonEvent::Send { call, reference, streaming, .. } => {
+                self.streaming_calls.extend(streaming.then_some(call.as_str()));
                 let reference = self.get_reference(reference);
                 let count = self.call_counts.entry(reference).or_default();
                 self.calls.entry(call).or_insert(CallId { reference, position: *count });
@@ -110,18 +111,22 @@ impl<'a> Importer<'a> {
             }
             JsonEvent::Present { gift, accepted } => Event::Present { gift: self.get_gift(gift), accepted: *accepted },
             JsonEvent::Release { reference } => Event::Release { reference: self.get_reference(reference) },
-            JsonEvent::Send { call, digest, deadline_ms, method, streaming, .. } => Event::Send {
+            JsonEvent::Send { call, digest, deadline_ms, method, .. } => Event::Send {
                 call: self.get_call(call),
                 method: *method,
                 digest: self.get_digest(digest),
                 deadline_ms: deadline_ms.as_f64().map_or(u32::MAX, |deadline_ms| deadline_ms.ceil() as u32),
-                streaming: *streaming || self.streaming_calls.contains(call.as_str()),
+                streaming: self.streaming_calls.contains(call.as_str()),
             },
             JsonEvent::Run { call, object, digest, reply_digest } => Event::Run {
                 call: self.get_call(call),
                 object: self.get_object(object),
                 digest: self.get_digest(digest),
-                reply_digest: reply_digest.as_ref().map(|digest| self.get_digest(digest)),
+                // A streaming call may have no digest yet.
+                reply_digest: reply_digest
+                    .as_ref()
+                    .filter(|digest| !(digest.is_null() && self.streaming_calls.contains(call.as_str())))
+                    .map(|digest| self.get_digest(digest)),
             },
             JsonEvent::End { call, outcome: CallOutcome::NotExecuted, expired: true, .. } => {
                 Event::End { call: self.get_call(call), outcome: Outcome::Expired }

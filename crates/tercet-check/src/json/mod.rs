@@ -3,7 +3,7 @@
 mod export;
 mod import;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
 pub use export::{export_directory, export_history};
@@ -68,7 +68,7 @@ enum JsonEvent {
         call: String,
         object: String,
         digest: Value,
-        #[serde(skip_serializing_if = "Option::is_none")]
+        #[serde(default, deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
         reply_digest: Option<Value>,
     },
     End {
@@ -129,4 +129,9 @@ enum CallOutcome {
     Result,
     NotExecuted,
     Unknown,
+}
+
+/// Distinguishes the value `null` from an omitted field.
+fn deserialize_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Value>, D::Error> {
+    Value::deserialize(deserializer).map(Some)
 }

@@ -30,6 +30,9 @@ fn exit_status_reflects_the_verdict() {
         (FOREIGN_HISTORY.to_owned(), 0, "Pass"),
         (format!("\u{feff}{}", FOREIGN_HISTORY.replace('\n', " \r\n")), 0, "Pass"),
         (FOREIGN_HISTORY.replacen("17", "18", 1), 1, "WrongReply"),
+        (FOREIGN_HISTORY.replacen("17", "null", 1), 1, "WrongReply"),
+        (FOREIGN_HISTORY.replace("17", "null"), 0, "Pass"),
+        (FOREIGN_HISTORY.replacen("17", "null", 1).replace(":50", r#":50,"streaming":true"#), 0, "Pass"),
         (FOREIGN_HISTORY.replace("result", "success"), 2, "line 6: unknown variant `success`"),
         (FOREIGN_HISTORY.replace(r#","deadline_ms":50"#, ""), 2, "line 5: missing field `deadline_ms`"),
         (FOREIGN_HISTORY.replace("exit", "truncated"), 3, "Inconclusive"),
@@ -53,4 +56,14 @@ fn logs_export_and_compact_file_give_the_same_report() {
     assert!(expected.1.contains(r#""verdict": "pass""#), "{expected:?}");
     assert_eq!(run_command(directory, "check export.jsonl --json"), expected);
     assert_eq!(run_command(directory, "merge machine.compact --json"), expected);
+}
+
+#[test]
+fn bound_on_a_gifts_delay_needs_a_shared_clock() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("history.jsonl"), FOREIGN_HISTORY).unwrap();
+    let command = "check history.jsonl --max-gift-delay-ms 1000";
+    let (status, output) = run_command(directory.path(), command);
+    assert!(status == 2 && output.contains("--shared-clock"), "{status}: {output}");
+    assert_eq!(run_command(directory.path(), &format!("{command} --shared-clock")).0, 0);
 }

@@ -454,6 +454,11 @@ fn grant_must_hold_along_a_chain() {
     expiring.advance_seconds(4).complete_call(NEXT_RECIPIENT).assert_violations([]);
     expiring.advance_seconds(9).complete_call(NEXT_RECIPIENT).assert_violations([GrantExceeded]);
 
+    let unused =
+        create_chain(0b01, Some(5000), true).with_options(Options { shared_clock: true, ..Options::default() });
+    unused.advance_seconds(4).complete_call(NEXT_RECIPIENT).assert_violations([]);
+    unused.advance_seconds(9).complete_call(NEXT_RECIPIENT).assert_violations([GrantExceeded]);
+
     let refusal_lost = expiring.send_method(RECIPIENT, 1, false).end_call(RECIPIENT, 1, Outcome::Unknown);
     refusal_lost.complete_call(RECIPIENT).assert_violations([]);
 }

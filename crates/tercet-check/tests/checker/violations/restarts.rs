@@ -143,3 +143,17 @@ fn loads_survive_an_export() {
     tercet_check::export_history(&scenario.histories[HOST], &mut lines).unwrap();
     assert_eq!(tercet_check::import_histories(&lines[..]).unwrap(), scenario.histories[..=HOST]);
 }
+
+#[test]
+fn absent_start_may_have_run_a_call() {
+    for start in list_scenarios() {
+        let mut scenario = start.complete_call(GIVER).reload_object().complete_call(GIVER).reload_object();
+        scenario.histories.pop();
+        let scenario = scenario.complete_call(GIVER);
+        scenario.assert_violations([ResultWithoutRun]);
+        let incomplete = scenario.with_options(Options { missing_histories: true, ..scenario.options.clone() });
+        assert_eq!(incomplete.get_report().verdict, Verdict::Inconclusive);
+        let skipped = incomplete.send_call(GIVER).end_call(GIVER, 3, Outcome::Unknown).complete_call(GIVER);
+        assert_eq!(get_kinds(&skipped.get_report()), [ReferenceOrder].into());
+    }
+}
