@@ -95,7 +95,9 @@ So the check is back, and the fix of 3104d265 and 1563ee38 is removed. Its other
 **What stands in the way.** Short grants give a light client a p99 of 8 to 12 ms instead of 52 to 106 behind a queue of 100 ms, but sometimes overflow one of 20 ms. One reservation
 for the whole node, in place of one for each partition, would remove the lag without them. It was not built.
 
-## Open: occasional overflows (K352)
+## Occasional overflows (K352)
 
 The removal did not end the tail. On 32 cores, two or four runs at a time, bac5d0fc exceeded 1% in 7 of 34 runs and 2% in one, with 2.6%. Beside it, 0cace30c exceeded 1% in 3 of 20, with at most
 1.8%. So short grants are not the only cause, and their part in it is less certain than the runs on eight cores suggest.
+
+They had no part: that workload's shard has one thread. [The cause](false-fallback.md) was a false result of the fallback's test.

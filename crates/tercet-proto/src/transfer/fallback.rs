@@ -21,7 +21,7 @@ const MIN_LATE_SHARE: f64 = 0.75;
 /// It also lasts at this loss, whose penalty is about to outweigh any growth. A moving average would carry the loss before a
 /// test into it, and swing with each lost datagram at a low rate.
 const MIN_LOST_SHARE: f64 = 0.02;
-/// The share of time before and in the first test, which still sees the end of the congestion before it.
+/// The share of time before and in the first test.
 const MIN_FOREIGN_SHARE: f64 = 0.6;
 /// One throughput exceeds another from this ratio on.
 const MIN_EXCESS_RATIO: f64 = 1.1;
@@ -45,6 +45,9 @@ enum Phase {
     Waiting,
     /// It lasts while the link delivers more than is admitted.
     Draining,
+    /// It precedes the first test, at the same rate. The node's own queue still drains, and the losses of its overflow are still
+    /// reported, so this interval can only show that the congestion has ended.
+    Settling,
     /// The node has no queue of its own, and makes none.
     Testing,
     Probing,
@@ -79,7 +82,11 @@ impl Fallback {
     }
 
     pub fn find_max_rate(&self) -> Option<f64> {
-        ((self.is_late || self.phase == Phase::Testing) && self.min_rate > 0.0).then_some(self.min_rate)
+        ((self.is_late || self.is_testing()) && self.min_rate > 0.0).then_some(self.min_rate)
+    }
+
+    fn is_testing(&self) -> bool {
+        matches!(self.phase, Phase::Settling | Phase::Testing)
     }
 
     pub fn find_peak_throughput(&self) -> f64 {
@@ -113,7 +120,7 @@ impl Fallback {
         let throughput = (delivered_bytes / seconds).min(previous_throughput.max(admitted_bytes / seconds));
         let peak_throughput = self.find_peak_throughput();
         self.is_late = late_bytes > MIN_LATE_SHARE * delivered_bytes;
-        let is_first_test = self.phase == Phase::Testing && !self.is_foreign;
+        let is_first_test = self.is_testing() && !self.is_foreign;
         let (is_late, is_lossy) = (self.is_late, lost_bytes > MIN_LOST_SHARE * delivered_bytes);
         let lasts_for =
             |share: f64| is_late || (delivered_bytes > 0.0 && (is_lossy || congested_seconds > share * seconds));
@@ -127,7 +134,9 @@ impl Fallback {
         self.phase = match self.phase {
             _ if !is_congested => Phase::Inactive,
             Phase::Inactive if peak_throughput == 0.0 => Phase::Waiting,
-            Phase::Draining if is_drained && may_be_foreign => Phase::Testing,
+            Phase::Draining if is_drained && self.is_foreign => Phase::Testing,
+            Phase::Draining if is_drained && may_be_foreign => Phase::Settling,
+            Phase::Settling => Phase::Testing,
             Phase::Testing => Phase::Probing,
             Phase::Probing | Phase::Growing if throughput > MIN_EXCESS_RATIO * peak_throughput => Phase::Growing,
             Phase::Probing | Phase::Growing => Phase::Cruising(CRUISING_INTERVALS),
@@ -137,7 +146,7 @@ impl Fallback {
         self.is_foreign = is_congested && (self.is_foreign || self.phase == Phase::Probing);
         let gain = match self.phase {
             Phase::Inactive | Phase::Waiting => 0.0,
-            Phase::Draining | Phase::Testing => 0.7,
+            Phase::Draining | Phase::Settling | Phase::Testing => 0.7,
             Phase::Cruising(_) => 0.9,
             // A smaller step would drown in the noise of a lossy link, but late bytes show that there is no room for it.
             Phase::Probing | Phase::Growing if !is_late => 2.0,
@@ -151,5 +160,42 @@ impl Fallback {
         self.history.rotate_right(1);
         self.history[0] = if gain > 0.0 { throughput } else { 0.0 };
         self.min_rate = gain * self.find_peak_throughput();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Adds an interval in which the link delivers what is admitted.
+    fn add_interval(fallback: &mut Fallback, congested_share: f64, lost_share: f64) {
+        let seconds = MIN_INTERVAL.as_secs_f64();
+        let bytes = seconds * fallback.find_max_rate().unwrap_or(11e6);
+        let period = Totals {
+            seconds,
+            congested_seconds: congested_share * seconds,
+            admitted_bytes: bytes,
+            delivered_bytes: bytes,
+            late_bytes: 0.0,
+            lost_bytes: lost_share * bytes,
+        };
+        fallback.add_period(period, Duration::ZERO, Duration::ZERO);
+    }
+
+    /// Returns whether the fallback starts if the signs of an overflow outlast it by `interval_count` at the lower rate.
+    fn is_active_after(interval_count: usize, congested_share: f64, lost_share: f64) -> bool {
+        let mut fallback = Fallback::default();
+        (0..2).for_each(|_| add_interval(&mut fallback, 1.0, 0.0));
+        add_interval(&mut fallback, 1.0, 0.1);
+        assert!(fallback.find_max_rate().is_some(), "the rate is not lowered");
+        (0..interval_count).for_each(|_| add_interval(&mut fallback, congested_share, lost_share));
+        fallback.is_active()
+    }
+
+    #[test]
+    fn take_only_signs_that_outlast_the_nodes_own_overflow_for_foreign() {
+        for (congested_share, lost_share) in [(0.0, 0.08), (0.65, 0.0)] {
+            assert_eq!([1, 2].map(|count| is_active_after(count, congested_share, lost_share)), [false, true]);
+        }
     }
 }

@@ -54,7 +54,7 @@ fn assert_queue_is_short(mbit_per_s: u64, partition_count: usize, peer_count: us
 #[test]
 #[should_panic(expected = "the uploads have delayed calls")]
 fn uploads_to_many_partitions_keep_the_queue_short() {
-    assert_queue_is_short(100, 16, 64);
+    [64, 56, 72, 80, 90, 100].into_iter().for_each(|peer_count| assert_queue_is_short(100, 16, peer_count));
 }
 
 /// K350.
