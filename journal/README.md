@@ -309,6 +309,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | Entry | Symptom |
 |---|---|
 | [check-cut-log](bugs/checker-and-tests/check-cut-log.md) | A cut log gave thousands of violations |
+| [check-four-verdicts](bugs/checker-and-tests/check-four-verdicts.md) | `tercet-check` passed three wrong histories, and failed a right one |
 | [check-lost-refusal](bugs/checker-and-tests/check-lost-refusal.md) | A lost refusal was reported as a violation of order |
 | [check-lost-revocation](bugs/checker-and-tests/check-lost-revocation.md) | A lost `revoke` was reported as `DropWhileHeld` |
 | [check-merge-gift-delay](bugs/checker-and-tests/check-merge-gift-delay.md) | `merge` passed bounds that it had not checked |
@@ -679,21 +680,27 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [directory-only-result](bugs/tercet-build/directory-only-result.md) | The action cache ignored `root_directory_digest` |
 | [discarded-attempt](bugs/tercet-build/discarded-attempt.md) | A discarded result reached the client after its scheduler was killed |
 | [drain-after-gateway](bugs/tercet-build/drain-after-gateway.md) | A paused gateway made each shard's stop take 21 s instead of 11 s |
+| [early-resource-error](bugs/tercet-build/early-resource-error.md) | A result was cached although its standard error reported a full disk |
 | [emptied-substitute](bugs/tercet-build/emptied-substitute.md) | An emptied shard did not get back the copies that it had in place of a full one |
 | [empty-uri-file](bugs/tercet-build/empty-uri-file.md) | A gateway denied confirmed blobs while a new URI file was empty |
 | [failed-device](bugs/tercet-build/failed-device.md) | A shard whose device had failed denied its blobs, and was never replaced |
 | [failed-disk-cache](bugs/tercet-build/failed-disk-cache.md) | One shard with a failed disk turned off the action cache |
 | [failed-replacement](bugs/tercet-build/failed-replacement.md) | A failed update deleted the confirmed result |
+| [fixed-limits](bugs/tercet-build/fixed-limits.md) | A failure at one worker's limit on descriptors or stack was cached (K44) |
 | [full-cluster-growth](bugs/tercet-build/full-cluster-growth.md) | Empty shards did not repair a full cluster |
 | [full-disk-start](bugs/tercet-build/full-disk-start.md) | No shard started on a full or read-only disk |
 | [full-worker-jobs](bugs/tercet-build/full-worker-jobs.md) | One node's full disk failed the cluster's actions |
 | [gateway-start-during-join](bugs/tercet-build/gateway-start-during-join.md) | A gateway that started with a new shard confirmed blobs that other gateways denied |
 | [hidden-refusal](bugs/tercet-build/hidden-refusal.md) | A command that hid a refused allocation or `fork` was cached as a success |
 | [input-properties](bugs/tercet-build/input-properties.md) | Node properties of inputs were ignored |
+| [inputs-fill-disk](bugs/tercet-build/inputs-fill-disk.md) | Actions failed because their inputs together filled a worker's disk |
 | [killed-supervisor](bugs/tercet-build/killed-supervisor.md) | A killed supervisor left its command's processes |
+| [killed-worker](bugs/tercet-build/killed-worker.md) | A command that killed its worker started dozens of times (K48) |
 | [large-neighbors](bugs/tercet-build/large-neighbors.md) | Actions that fitted on every worker, but not together, failed |
+| [limited-read](bugs/tercet-build/limited-read.md) | A read with `read_limit` returned damaged bytes with OK |
 | [long-input-paths](bugs/tercet-build/long-input-paths.md) | 48,000 inputs with long paths were refused |
 | [long-job-without-scheduler](bugs/tercet-build/long-job-without-scheduler.md) | A job's result was abandoned 31 s after the last scheduler died |
+| [long-link-target](bugs/tercet-build/long-link-target.md) | An input tree of 1 MB took 1.2 GB in the gateway |
 | [lost-shard](bugs/tercet-build/lost-shard.md) | Inputs on a lost shard gave `UNAVAILABLE` after 158 s |
 | [merged-directories](bugs/tercet-build/merged-directories.md) | Removing one of a list's directories stopped a gateway's writes |
 | [missing-during-restart](bugs/tercet-build/missing-during-restart.md) | Confirmed blobs were reported missing while a shard restarted |
@@ -716,6 +723,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [restored-inode](bugs/tercet-build/restored-inode.md) | A restore returned replaced results on a file system without creation times |
 | [restored-result](bugs/tercet-build/restored-result.md) | A replaced action result returned when every shard was restored |
 | [resumed-gateway](bugs/tercet-build/resumed-gateway.md) | A gateway that resumed from a pause searched with its old list |
+| [reused-input-properties](bugs/tercet-build/reused-input-properties.md) | One action's owner and extended attributes reached another's cached output |
 | [reverted-uri](bugs/tercet-build/reverted-uri.md) | A concurrent change of the map brought back a moved shard's old URI |
 | [rolled-back-shard](bugs/tercet-build/rolled-back-shard.md) | A shard that was rolled back to 0.3.0 confirmed writes that the others denied |
 | [rolling-restart](bugs/tercet-build/rolling-restart.md) | A rolling restart of shards failed every search for a new blob |
@@ -748,6 +756,8 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [unwritten-map](bugs/tercet-build/unwritten-map.md) | Confirmed blobs were missing after shards had joined a full cluster |
 | [upgrade-lists](bugs/tercet-build/upgrade-lists.md) | A deleted or stale URI file lost blobs during an upgrade from 0.3.0 |
 | [wide-jobs](bugs/tercet-build/wide-jobs.md) | Actions with many inputs failed instead of waiting |
+| [worker-disk-in-upload](bugs/tercet-build/worker-disk-in-upload.md) | A worker that lost its disk during an upload blamed the shards |
+| [write-at-committed-size](bugs/tercet-build/write-at-committed-size.md) | A resumed upload failed if another client had completed its blob |
 
 ### timeouts
 
@@ -791,6 +801,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | Entry | Symptom |
 |---|---|
 | [class-backlog](bugs/transfer-scheduler/class-backlog.md) | An interactive upload lost its share while it had credit |
+| [false-fallback](bugs/transfer-scheduler/false-fallback.md) | A stampede sometimes overflowed its link's queue (K352) |
 | [foreign-loss](bugs/transfer-scheduler/foreign-loss.md) | Transfers got a few percent of a link that other flows overflowed |
 | [held-chunks](bugs/transfer-scheduler/held-chunks.md) | After one short transfer, most waiting downloads held a chunk |
 | [light-class-grant](bugs/transfer-scheduler/light-class-grant.md) | A paced grant of a light class lasted minutes |

@@ -50,12 +50,12 @@ pub enum BuildError {
     /// A call was not made, because earlier calls fill the session's buffer. It fits once they have ended.
     #[error("{0}")]
     BufferFull(String),
-    /// A worker's resources failed after the command had started. The command can be the cause.
-    #[error("the worker failed while the command ran: {cause}")]
+    /// A worker or its resources failed after the job had started. Its inputs or its command can be the cause.
+    #[error("the worker failed while the job ran: {cause}")]
     Interrupted {
         /// The worker's error.
         cause: String,
-        /// The disk space that the job's files took by then.
+        /// The disk space that the job's files took by then, or that its inputs need.
         used_bytes: u64,
     },
     /// A worker has less free space than the job's files took when they filled another's disk.

@@ -12,7 +12,7 @@ use tercet::NodeId;
 use crate::{BuildError, Digest, HashFunction, Result};
 
 /// Linux's `PATH_MAX`.
-const MAX_PATH_BYTES: usize = 4096;
+pub(crate) const MAX_PATH_BYTES: usize = 4096;
 /// Bounds the recursion over a directory tree.
 const MAX_PATH_DEPTH: usize = 256;
 

@@ -12,7 +12,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rustix::io::Errno;
+use rustix::{fs::llistxattr, io::Errno};
 use tempfile::TempPath;
 use tercet::ByteStream;
 use tokio::io::AsyncReadExt;
@@ -25,6 +25,8 @@ use crate::{
 const SIGKILL_EXIT_CODE: i32 = 128 + 9;
 /// An input is opened anew for each write of this size.
 const INPUT_BATCH_BYTES: u64 = 1 << 20;
+/// Linux's `XATTR_LIST_MAX`.
+const MAX_ATTRIBUTE_LIST_BYTES: usize = 64 << 10;
 
 /// A temporary directory with the job's own tree in `root/`, and its standard output and error beside that.
 pub struct JobDirectory {
@@ -35,11 +37,23 @@ pub struct JobDirectory {
     kept_inputs: Mutex<Vec<KeptInput>>,
 }
 
-/// An input file that moves to `destination` when its job has ended, unless the command has replaced or linked it.
+/// An input file that moves to `destination` when its job has ended, unless the command has changed its `properties`.
 struct KeptInput {
     path: PathBuf,
-    metadata: fs::Metadata,
+    properties: FileProperties,
     destination: Weak<Mutex<Vec<KeptFile>>>,
+}
+
+/// What a later job could observe of a file, and [`JobDirectory::adopt_input`] neither resets nor verifies.
+#[derive(PartialEq)]
+struct FileProperties {
+    inode: (u64, u64),
+    link_count: u64,
+    length: u64,
+    is_file: bool,
+    owner: (u32, u32),
+    /// The names of the extended attributes, which include access control lists.
+    attribute_names: Vec<u8>,
 }
 
 /// A former input beside the jobs' directories. It is removed when it is dropped.
@@ -80,8 +94,9 @@ impl JobDirectory {
     /// Adds the input file `path` to `destination` once no process or upload of the job can use it.
     pub async fn keep_input(&self, path: &JobPath, destination: Weak<Mutex<Vec<KeptFile>>>) -> Result<()> {
         let path = self.resolve_path(path);
-        let metadata = tokio::fs::symlink_metadata(&path).await?;
-        self.kept_inputs.lock().push(KeptInput { path, metadata, destination });
+        let create_input = move || Ok(KeptInput { properties: FileProperties::read(&path)?, path, destination });
+        let input = run_blocking(create_input).await?;
+        self.kept_inputs.lock().push(input);
         Ok(())
     }
 
@@ -147,6 +162,11 @@ impl JobDirectory {
     /// Returns the disk space of the job's files.
     pub async fn measure_size(self: &Arc<Self>) -> Result<u64> {
         measure_tree(self.path.clone()).await
+    }
+
+    /// Returns the total length of the job's input files.
+    pub fn count_input_bytes(&self) -> u64 {
+        self.job.inputs.iter().filter_map(Entry::blob).fold(0, |sum, blob| sum.saturating_add(blob.digest.size))
     }
 
     /// Creates the inputs' directories first, so that no input is created through a link.
@@ -256,13 +276,30 @@ impl Drop for JobDirectory {
 
 impl KeptInput {
     fn move_file(self, job_directory: &Path, token: &Arc<()>) -> Option<()> {
-        let (destination, metadata) = (self.destination.upgrade()?, self.path.symlink_metadata().ok()?);
-        let describe_file = |file: &fs::Metadata| (file.dev(), file.ino(), file.nlink(), file.len(), file.is_file());
-        (describe_file(&metadata) == describe_file(&self.metadata)).then_some(())?;
+        let destination = self.destination.upgrade()?;
+        (FileProperties::read(&self.path).ok()? == self.properties).then_some(())?;
         let path = job_directory.with_file_name(format!("input-{:016x}", rand::random::<u64>()));
         fs::rename(self.path, &path).ok()?;
         destination.lock().push(KeptFile { path: TempPath::try_from_path(path).ok()?, _token: token.clone() });
         Some(())
+    }
+}
+
+impl FileProperties {
+    fn read(path: &Path) -> io::Result<Self> {
+        let (metadata, mut names) = (path.symlink_metadata()?, vec![0; MAX_ATTRIBUTE_LIST_BYTES]);
+        let length = match llistxattr(path, &mut names[..]) {
+            Err(Errno::NOTSUP) => 0,
+            length => length?,
+        };
+        Ok(Self {
+            inode: (metadata.dev(), metadata.ino()),
+            link_count: metadata.nlink(),
+            length: metadata.len(),
+            is_file: metadata.is_file(),
+            owner: (metadata.uid(), metadata.gid()),
+            attribute_names: names[..length].to_vec(),
+        })
     }
 }
 
@@ -313,4 +350,27 @@ pub fn remove_tree(root: &Path) -> io::Result<()> {
         }
     }
     fs::remove_dir_all(root)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn input_with_a_new_extended_attribute_is_not_kept() {
+        let (directory, destination) = (tempfile::tempdir().unwrap(), Arc::default());
+        for (name, has_attribute) in [("unchanged", false), ("changed", true)] {
+            let path = directory.path().join(name);
+            fs::write(&path, "content").unwrap();
+            let properties = FileProperties::read(&path).unwrap();
+            if has_attribute {
+                match rustix::fs::setxattr(&path, "user.origin", b"job", rustix::fs::XattrFlags::empty()) {
+                    Err(Errno::NOTSUP) => return eprintln!("skipped: this file system has no extended attributes"),
+                    result => result.unwrap(),
+                }
+            }
+            let input = KeptInput { path, properties, destination: Arc::downgrade(&destination) };
+            assert_eq!(input.move_file(&directory.path().join("job"), &Arc::default()).is_none(), has_attribute);
+        }
+    }
 }

@@ -2,18 +2,20 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read, Seek, SeekFrom},
+    io,
     path::{Path, PathBuf},
+    sync::LazyLock,
     thread,
 };
 
+use aho_corasick::AhoCorasick;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// The resources that have no limit by default, and whose exhaustion only the affected process or its parent sees.
 const UNCOUNTED_RESOURCES: [Resource; 4] = [Resource::As, Resource::Data, Resource::Fsize, Resource::Cpu];
 /// The file and the line prefix of a control group's counts of refused forks and of allocations about to fail.
 const GROUP_COUNTERS: [(&str, &str); 2] = [("pids.events", "max "), ("memory.events", "oom ")];
-/// What programs print for `ENOSPC`, `EDQUOT`, `ENOMEM` and a failed `fork`, in lowercase.
+/// What programs print for `ENOSPC`, `EDQUOT`, `ENOMEM` and a failed `fork`.
 const ERROR_MESSAGES: [&str; 6] = [
     "no space left on device",
     "disk quota exceeded",
@@ -22,22 +24,32 @@ const ERROR_MESSAGES: [&str; 6] = [
     "resource temporarily unavailable",
     "cannot fork",
 ];
-/// The size of the end of a log that is searched.
-const MAX_SEARCHED_BYTES: u64 = 1 << 20;
+/// The limits that every process has. A command gets the same ones on each worker, so a failure at them is its own.
+const FIXED_LIMITS: [(Resource, Rlimit); 2] = [
+    (Resource::Nofile, Rlimit { current: Some(16_384), maximum: Some(16_384) }),
+    (Resource::Stack, Rlimit { current: Some(8 << 20), maximum: None }),
+];
 
-/// Returns whether the end of the log at `path` has one of [`ERROR_MESSAGES`].
+/// Returns whether the log at `path` has one of [`ERROR_MESSAGES`].
 pub fn has_resource_error(path: &Path) -> io::Result<bool> {
-    let (mut file, mut content) = (File::open(path)?, Vec::new());
-    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(MAX_SEARCHED_BYTES)))?;
-    file.read_to_end(&mut content)?;
-    let text = String::from_utf8_lossy(&content).to_ascii_lowercase();
-    Ok(ERROR_MESSAGES.iter().any(|message| text.contains(message)))
+    static SEARCHER: LazyLock<AhoCorasick> = LazyLock::new(|| {
+        AhoCorasick::builder().ascii_case_insensitive(true).build(ERROR_MESSAGES).expect("the patterns are short")
+    });
+    Ok(SEARCHER.stream_find_iter(File::open(path)?).next().transpose()?.is_some())
 }
 
-/// Returns whether this process, and so each command, has a limit at which the kernel refuses without counting it.
+/// Gives this process and its later children [`FIXED_LIMITS`]. [`has_uncounted_limit`] reports a hard limit that prevents it.
+pub fn set_fixed_limits() {
+    FIXED_LIMITS.into_iter().for_each(|(resource, limit)| _ = setrlimit(resource, limit));
+}
+
+/// Returns whether each command of this process has a limit of this worker's, at which the kernel refuses without counting it.
 pub fn has_uncounted_limit() -> bool {
     let is_overcommit_off = fs::read_to_string("/proc/sys/vm/overcommit_memory").is_ok_and(|mode| mode.trim() == "2");
-    is_overcommit_off || UNCOUNTED_RESOURCES.iter().any(|&resource| getrlimit(resource).current.is_some())
+    let get_maximum = |limit: Rlimit| limit.maximum.unwrap_or(u64::MAX);
+    is_overcommit_off
+        || UNCOUNTED_RESOURCES.iter().any(|&resource| getrlimit(resource).current.is_some())
+        || FIXED_LIMITS.iter().any(|&(resource, limit)| get_maximum(getrlimit(resource)) < get_maximum(limit))
 }
 
 /// Returns the kernel's counts of processes killed for memory, and of refusals in this process's control groups.

@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -10,7 +13,7 @@ use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
-use tercet::{Context, Grant, NodeId, Remote, ReplicaSet};
+use tercet::{Context, Grant, NodeId, ReferenceState, Remote, ReplicaSet};
 use tercet_blob::restrict_with_blobs;
 use tokio::time::Instant;
 
@@ -26,7 +29,7 @@ use crate::{
     worker::{Assignment, WorkerRef},
 };
 
-/// A job fails after this many [`BuildError::Interrupted`], since its command may fill the disk of every worker.
+/// A job fails after this many [`BuildError::Interrupted`], since its command may kill every worker, or fill its disk.
 const MAX_INTERRUPTIONS: u32 = 5;
 /// After this many a job runs alone, so that no other job can cause the rest.
 const MAX_SHARED_INTERRUPTIONS: u32 = 3;
@@ -54,6 +57,8 @@ pub trait Giver {
     async fn give_output_with_space(&self, size: u64) -> Result<Gift<OutputRef>, BuildError>;
     /// Returns whether the job has been cancelled or reassigned.
     async fn is_revoked(&self) -> Result<bool, BuildError>;
+    /// Reports that the job has left the worker's queue, and so can be the cause of that worker's death.
+    async fn report_start(&self) -> Result<(), BuildError>;
 }
 
 /// A job that has ended.
@@ -101,6 +106,7 @@ impl LeastLoadScheduler {
             input_shard_ids,
             output_shard_ids,
             revokers,
+            has_started: AtomicBool::new(false),
         });
         let inputs = try_join_all(attempt.input_shard_ids.iter().map(|&id| attempt.give_input(id))).await?;
         let assignment = Assignment {
@@ -136,7 +142,14 @@ impl LeastLoadScheduler {
             }
             _ => {}
         }
-        if context.is_cancelled() { Err(BuildError::Cancelled) } else { result }
+        let is_worker_lost = !matches!(worker.state(), ReferenceState::Healthy | ReferenceState::Draining);
+        match result {
+            _ if context.is_cancelled() => Err(BuildError::Cancelled),
+            Err(error) if error.is_transient() && is_worker_lost && attempt.has_started.load(Relaxed) => {
+                Err(BuildError::Interrupted { cause: error.to_string(), used_bytes: 0 })
+            }
+            result => result,
+        }
     }
 }
 
@@ -194,6 +207,7 @@ struct Attempt {
     output_shard_ids: Mutex<Vec<NodeId>>,
     /// `None` once the gifts are revoked.
     revokers: Mutex<Option<Vec<GiftRevoker>>>,
+    has_started: AtomicBool,
 }
 
 impl Attempt {
@@ -272,5 +286,10 @@ impl Giver for Attempt {
 
     async fn is_revoked(&self) -> Result<bool> {
         Ok(self.revokers.lock().is_none())
+    }
+
+    async fn report_start(&self) -> Result<()> {
+        self.has_started.store(true, Relaxed);
+        Ok(())
     }
 }

@@ -30,7 +30,11 @@ use tokio::{
     signal::unix::{self, SignalKind, signal},
 };
 
-use crate::{BuildError, Result, resources::ProcessLimitProbe, role::watch_termination};
+use crate::{
+    BuildError, Result,
+    resources::{ProcessLimitProbe, set_fixed_limits},
+    role::watch_termination,
+};
 
 /// The values that identify the processes of one command.
 const MARKERS: Range<u64> = (1 << 62)..(1 << 63);
@@ -103,6 +107,7 @@ async fn run_process_tree(request: CommandRequest) -> CommandOutcome {
     let ((stdout_log, stdout), (stderr_log, stderr)) =
         (Log::create(&request.stdout_path)?, Log::create(&request.stderr_path)?);
     let tree = ProcessTree::start()?;
+    set_fixed_limits();
     let command_id = tree.spawn_command(&request, stdout, stderr)?;
     let exit = wait_for_exit(tree, command_id, child_signals, [stdout_log, stderr_log], request.timeout);
     exit.await.map_err(|error| BuildError::Unavailable(format!("the command's supervisor failed: {error}")))

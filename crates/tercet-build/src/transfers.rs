@@ -128,10 +128,7 @@ async fn upload_output(
     {
         stored_blob
     } else {
-        upload.send_file(output, OutputRef::put, OutputRef::pull).await.map_err(|error| match error {
-            BuildError::Io(cause) => BuildError::OutputRefused(cause),
-            error => error,
-        })?
+        upload.send_file(output, OutputRef::put, OutputRef::pull).await?
     };
     Ok(())
 }
@@ -163,6 +160,8 @@ impl Upload<'_> {
                 match call.await {
                     Err(error) if source.is_some() && is_unsupported(&error) => source = None,
                     Err(error @ CallError::OutcomeUnknown(_)) => backoff.wait_after(error.into()).await?,
+                    // Any other `Io` is a failure of this worker's disk.
+                    Ok(Err(BuildError::Io(cause))) => return Err(BuildError::OutputRefused(cause)),
                     result => return result?,
                 }
             }

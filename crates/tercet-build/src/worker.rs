@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::future::try_join_all;
+use futures_util::{FutureExt, future::try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tercet::{Node, NodeId, ReferenceError, ReferenceState, Remote};
@@ -100,7 +100,8 @@ impl CommandWorker {
         if has_uncounted_limit() {
             tracing::warn!(
                 "no result of this worker is cached, and each job runs twice, since a command can hide a failure at \
-                 ulimit -v, -d, -f or -t, or with vm.overcommit_memory = 2; use a control group instead"
+                 ulimit -v, -d, -f or -t, at ulimit -Hs or ulimit -Hn below 16384, or with vm.overcommit_memory = 2; \
+                 use a control group instead"
             );
         }
         Ok(Self {
@@ -122,14 +123,23 @@ impl CommandWorker {
         required_bytes: u64,
         is_exclusive: bool,
     ) -> Result<(JobResult, Arc<JobDirectory>)> {
+        // The job's directory, while its files or its command can be the cause of a failure.
         let started_directory = Mutex::new(None);
         let produce_result = async {
             let start = Instant::now();
             let job = Arc::new(unpack_inputs(job, &inputs).await?);
             let directory = JobDirectory::create(&self.directory, job.clone(), self.directory_token.clone()).await?;
             let download = |input| download_inputs(&job, &directory, input, giver, &self.input_cache);
-            try_join_all(inputs.into_iter().map(download)).await?;
+            // The job does not need its scheduler.
+            let report_start = abandon_if_suspect(giver, giver.report_start()).map(|_| Ok(()));
             *started_directory.lock() = Some(directory.clone());
+            tokio::try_join!(biased; report_start, try_join_all(inputs.into_iter().map(download))).inspect_err(
+                |error| {
+                    if !matches!(error, BuildError::Io(_)) {
+                        *started_directory.lock() = None;
+                    }
+                },
+            )?;
             let downloaded_after = start.elapsed();
             let (failure_counts, has_limit) = (read_failure_counts(), has_uncounted_limit());
             let exit = run_command(&job, &directory).await.inspect_err(|error| {
@@ -161,7 +171,8 @@ impl CommandWorker {
         match (self.abandon_if_disk_fails(run_job).await, started_directory.into_inner()) {
             (Err(error), Some(directory)) if error.is_transient() => {
                 let size = tokio::time::timeout(MEASUREMENT_TIMEOUT, directory.measure_size()).await;
-                Err(BuildError::Interrupted { cause: error.to_string(), used_bytes: size.unwrap_or(Ok(0))? })
+                let used_bytes = size.unwrap_or(Ok(0))?.max(directory.count_input_bytes());
+                Err(BuildError::Interrupted { cause: error.to_string(), used_bytes })
             }
             (outputs, _) => outputs,
         }
@@ -252,6 +263,9 @@ impl Worker for CommandWorker {
                     let size = blobs.filter(|blob| blob.shard.is_none()).map(|blob| blob.digest.size).max();
                     giver.give_output_with_space(size.unwrap_or(0)).timeout(SPACE_SEARCH_TIMEOUT).await??
                 } else {
+                    if let BuildError::Io(_) = error {
+                        self.check_disk().await?;
+                    }
                     backoff.wait_after(error).await?;
                     match abandon_if_suspect(&giver, giver.give_output()).await {
                         Err(error) if error.is_transient() && !has_ended(&current_output) => continue,

@@ -1,9 +1,9 @@
 //! The `ByteStream` service: blobs of any size, in constant memory.
 
 use bazel_remote_apis::google::bytestream::{self as api, byte_stream_server};
-use futures_util::StreamExt;
+use futures_util::{StreamExt, TryStreamExt, future::ready};
 use tercet::{ByteStream, ByteWriter};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio_util::io::ReaderStream;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -26,9 +26,15 @@ impl byte_stream_server::ByteStream for Gateway {
             return Err(Status::out_of_range(format!("read_offset {read_offset} is outside {digest}")));
         }
         let data = self.client.download_stream(digest, read_offset.cast_unsigned()).await?;
-        let data = AsyncReadExt::take(data, if read_limit == 0 { u64::MAX } else { read_limit.cast_unsigned() });
+        let mut remaining_bytes = if read_limit == 0 { u64::MAX } else { read_limit.cast_unsigned() };
+        // Only the end of `data` verifies it, so the bytes beyond the limit are read too.
         let responses = ReaderStream::with_capacity(data, READ_CHUNK_BYTES)
-            .map(|chunk| Ok(api::ReadResponse { data: chunk.map_err(BuildError::from)?.into() }));
+            .map_err(|error| BuildError::from(error).into())
+            .try_filter_map(move |mut chunk| {
+                chunk.truncate(remaining_bytes.try_into().unwrap_or(usize::MAX));
+                remaining_bytes -= chunk.len() as u64;
+                ready(Ok((!chunk.is_empty()).then(|| api::ReadResponse { data: chunk.into() })))
+            });
         Ok(Response::new(responses.boxed()))
     }
 
@@ -36,7 +42,9 @@ impl byte_stream_server::ByteStream for Gateway {
         let mut requests = request.into_inner();
         let first_request = receive_request(&mut requests).await?;
         let digest = parse_resource_name(&first_request.resource_name)?;
-        if first_request.finish_write && first_request.write_offset == 0 {
+        if first_request.write_offset > 0 && self.client.find_blobs(&[digest]).await?.contains_key(&digest) {
+            // The client resumes an upload that another one has completed.
+        } else if first_request.finish_write && first_request.write_offset == 0 {
             self.client.upload_bytes(digest, first_request.data.into()).await?;
         } else {
             let (writer, data) = ByteStream::pipe();

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use prost::Message;
 
 use super::{api, convert::parse_digest, download_message};
-use crate::{BuildError, Client, Digest, Entry, EntryKind, HashFunction, JobPath, Result, run_transfers};
+use crate::{
+    BuildError, Client, Digest, Entry, EntryKind, HashFunction, JobPath, Result, job::MAX_PATH_BYTES, run_transfers,
+};
 
 /// A few small blobs can describe an exponentially large tree.
 const MAX_INPUT_COUNT: usize = 50_000;
@@ -51,7 +53,13 @@ pub async fn list_inputs(client: &Client, root: Digest) -> Result<Vec<Entry>> {
                 digests.push(parse_digest(root.function, file.digest.as_ref())?);
             }
             for api::SymlinkNode { name, target, .. } in directory.symlinks {
-                entries.push(Entry { path: parent.join_name(&name)?, kind: EntryKind::Symlink { target } });
+                let path = parent.join_name(&name)?;
+                if target.len() > MAX_PATH_BYTES {
+                    return Err(BuildError::InvalidArgument(format!(
+                        "the target of the link {path:?} exceeds {MAX_PATH_BYTES} bytes"
+                    )));
+                }
+                entries.push(Entry { path, kind: EntryKind::Symlink { target } });
             }
             for child in directory.directories {
                 let path = parent.join_name(&child.name)?;

@@ -147,6 +147,7 @@ async fn byte_stream_checks_digests_and_offsets() {
         ("blobs", "content", 0, false, Err(Code::InvalidArgument)),
         ("compressed-blobs/zstd", "content", 0, true, Err(Code::InvalidArgument)),
         ("blobs", "content", 0, true, Ok(7)),
+        ("blobs", "", 7, true, Ok(7)),
     ] {
         let resource_name = format!("instance/uploads/id/{kind}/{digest}");
         let result = client
@@ -165,6 +166,81 @@ async fn byte_stream_checks_digests_and_offsets() {
         let result = async { client.read(request).await?.into_inner().map_ok(|chunk| chunk.data).try_concat().await };
         assert_eq!(result.await.map_err(|status| status.code()), expected.map(Vec::from));
     }
+}
+
+#[tokio::test]
+async fn limited_read_fails_if_its_blob_is_damaged_meanwhile() {
+    const LENGTH: usize = 100 << 20;
+    let gateway = GatewayFixture::start().await;
+    let data = vec![1; LENGTH];
+    let digest = Digest::hash_bytes(HashFunction::Sha256, &data);
+    gateway.fixture.client.upload_bytes(digest, data.into()).await.unwrap();
+    let request =
+        ReadRequest { resource_name: format!("blobs/{digest}"), read_offset: 0, read_limit: LENGTH as i64 - 1 };
+    let mut responses = ByteStreamClient::new(gateway.channel.clone()).read(request).await.unwrap().into_inner();
+    responses.message().await.unwrap();
+    let script =
+        "find . -size +99M -exec dd if=/dev/zero of={} bs=1 count=8 seek=100000000 conv=notrunc status=none ';'";
+    let mut command = std::process::Command::new("sh");
+    assert!(command.args(["-c", script]).current_dir(gateway.fixture.directory.path()).status().unwrap().success());
+    let result = responses.map_ok(|chunk| chunk.data).try_concat().await;
+    assert!(result.is_err() || result.is_ok_and(|data| !data.contains(&0)), "the read has returned damaged bytes");
+}
+
+#[tokio::test]
+async fn long_link_target_is_refused_before_its_tree_is_expanded() {
+    let gateway = GatewayFixture::start().await;
+    let symlinks = vec![api::SymlinkNode { name: "link".into(), target: "a".repeat(5000), node_properties: None }];
+    let root = api::Directory { symlinks, ..Default::default() };
+    let status = gateway.execute_command(create_shell_command("true"), root).await.status.unwrap();
+    assert!(status.code == Code::InvalidArgument as i32 && status.message.contains("exceeds 4096"), "{status:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the upload has timed out")]
+async fn empty_write_requests_keep_an_upload_alive() {
+    let gateway = GatewayFixture::start().await;
+    let resource_name = format!("uploads/id/blobs/{}", hash_text("a"));
+    let requests = futures_util::StreamExt::then(stream::iter(0..=40), move |index| {
+        let (resource_name, finish_write) = (resource_name.clone(), index == 40);
+        let data = if finish_write { "a" } else { "" }.into();
+        let request = WriteRequest { resource_name, write_offset: 0, finish_write, data };
+        futures_util::FutureExt::map(tokio::time::sleep(std::time::Duration::from_secs(1)), |()| request)
+    });
+    ByteStreamClient::new(gateway.channel.clone()).write(requests).await.expect("the upload has timed out");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is a miss")]
+async fn result_with_a_tree_above_the_message_limit_is_found() {
+    let gateway = GatewayFixture::start().await;
+    let create_node = |index| api::FileNode {
+        name: format!("{index:0200}"),
+        digest: Some(hash_text("").into()),
+        ..Default::default()
+    };
+    let root = api::Directory { files: (0..70_000).map(create_node).collect(), ..Default::default() };
+    let tree = api::Tree { root: Some(root), children: Vec::new() }.encode_to_vec();
+    let digest = Digest::hash_bytes(HashFunction::Sha256, &tree);
+    gateway.fixture.client.upload_bytes(digest, tree.into()).await.unwrap();
+    let directory = api::OutputDirectory { path: "out".into(), tree_digest: Some(digest.into()), ..Default::default() };
+    let result = api::ActionResult { output_directories: vec![directory], ..Default::default() };
+    gateway.fixture.client.write_record(hash_text("action"), result.encode_to_vec().into()).await.unwrap();
+    let request = api::GetActionResultRequest { action_digest: Some(hash_text("action").into()), ..Default::default() };
+    let mut client = api::action_cache_client::ActionCacheClient::new(gateway.channel.clone());
+    client.get_action_result(request).await.expect("the result is a miss");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the status is Unavailable")]
+async fn upload_that_fits_on_no_shard_is_resource_exhausted() {
+    let fixture = Fixture::start_shards_with_size_limits(1).await;
+    limit_node(&fixture.directory.path().join("shard-0"), Resource::Fsize, 4096);
+    let data = vec![0; 100_000];
+    let resource_name = format!("uploads/id/blobs/{}", Digest::hash_bytes(HashFunction::Sha256, &data));
+    let requests = stream::iter([WriteRequest { resource_name, write_offset: 0, finish_write: true, data }]);
+    let code = ByteStreamClient::new(start_gateway(&fixture).await).write(requests).await.unwrap_err().code();
+    assert!(code == Code::ResourceExhausted, "the status is {code:?}");
 }
 
 #[tokio::test]

@@ -324,7 +324,6 @@ async fn node_leaves_when_the_copy_of_its_file_from_a_removed_directory_is_delet
 }
 
 #[tokio::test]
-#[should_panic(expected = "the command has killed a sixth worker")]
 async fn command_that_kills_its_worker_starts_at_most_five_times() {
     let Fixture { client, cluster, directory } = &mut Fixture::start().await;
     let log = directory.path().join("starts");

@@ -89,7 +89,6 @@ async fn command_that_hides_a_lack_of_memory_has_no_result() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result can be cached")]
 async fn command_that_hides_a_lack_of_descriptors_reports_a_lack_of_resources() {
     let Fixture { client, directory, .. } = &Fixture::start().await;
     for name in ["worker-0", "worker-1"] {
@@ -98,6 +97,24 @@ async fn command_that_hides_a_lack_of_descriptors_reports_a_lack_of_resources() 
     let job = create_job("echo a > in; paste $(yes in | head -n 300) 2>/dev/null | wc -c", Vec::new(), &[]);
     let result = client.execute_job(&job).await.unwrap().result;
     assert!(result.has_resource_failure || result.stdout.digest == hash_text("600\n"), "the result can be cached");
+}
+
+#[tokio::test]
+async fn command_has_the_same_limits_on_every_worker() {
+    const SCRIPT: &str = r#"ulimit -Sn 900; ulimit -Ss 4000; exec "$@""#;
+    let Fixture { client, .. } =
+        &Fixture::start_commands(1, tempfile::tempdir().unwrap(), |role| wrap_worker(role, SCRIPT)).await;
+    let job = create_job("ulimit -Sn; ulimit -Hn; ulimit -Ss; ulimit -Hs", Vec::new(), &[]);
+    let result = client.execute_job(&job).await.unwrap().result;
+    let has_fixed_limits = result.stdout.digest == hash_text("16384\n16384\n8192\nunlimited\n");
+    assert_ne!(has_fixed_limits, result.has_resource_failure);
+}
+
+#[tokio::test]
+async fn lack_of_space_is_found_anywhere_in_standard_error() {
+    let Fixture { client, .. } = &Fixture::start().await;
+    let script = "{ head -c 65530 /dev/zero; echo No space left on device; head -c 2000000 /dev/zero; } >&2";
+    assert!(client.execute_job(&create_job(script, Vec::new(), &[])).await.unwrap().result.has_resource_failure);
 }
 
 #[tokio::test]
@@ -160,6 +177,30 @@ async fn output_that_a_shard_refuses_for_a_while_is_stored_without_another_start
     });
     assert_eq!(client.download_bytes(execution.unwrap().result.stdout.digest).await.unwrap(), "done");
     assert_eq!(blocked.list_starts().len(), 1);
+}
+
+#[tokio::test]
+async fn job_whose_outputs_vanish_during_their_upload_is_assigned_again() {
+    let (Fixture { client, directory, .. }, blocked) = (&Fixture::start().await, BlockedJob::new());
+    let (shard_directory, moved_directory) = (directory.path().join("shard-0"), directory.path().join("moved"));
+    let (execution, ()) = tokio::join!(client.execute_job(&blocked.job), async {
+        let (_, working_directory) = blocked.wait_for_start().await;
+        // The worker repeats its upload while the shard refuses it.
+        std::fs::rename(&shard_directory, &moved_directory).unwrap();
+        blocked.unblock();
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        std::fs::remove_dir_all(working_directory.ancestors().nth(2).unwrap()).unwrap();
+        std::fs::rename(&moved_directory, &shard_directory).unwrap();
+    });
+    assert_eq!(client.download_bytes(execution.unwrap().result.stdout.digest).await.unwrap(), "done");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the worker fails every job")]
+async fn worker_runs_jobs_after_its_job_directory_is_deleted() {
+    let Fixture { cluster, directory, .. } = &Fixture::start().await;
+    std::fs::remove_dir_all(directory.path().join("worker-0/tercet-jobs")).unwrap();
+    assign_job_once(cluster, create_job("true", Vec::new(), &[]), 0).await.expect("the worker fails every job");
 }
 
 /// The methods of a shard that a job without inputs needs.
@@ -328,6 +369,20 @@ async fn command_that_hides_a_refused_fork_reports_a_lack_of_resources() {
 /// Gives a worker 75 MiB beyond its reserve. `$4` is its directory.
 const SMALL_DISK_SCRIPT: &str = r#"exec unshare --map-root-user --mount sh -ec '
     mkdir -p "$4/tercet-jobs"; mount -t tmpfs -o size=100m tmpfs "$4/tercet-jobs"; exec "$@"' sh "$@""#;
+
+#[tokio::test]
+async fn input_that_fills_the_disk_interrupts_its_job_with_its_size() {
+    if !has_user_namespaces() {
+        return eprintln!("skipped: this user cannot create a user namespace");
+    }
+    let Fixture { client, .. } =
+        &Fixture::start_commands(1, tempfile::tempdir().unwrap(), |role| wrap_worker(role, SMALL_DISK_SCRIPT)).await;
+    let data = vec![0; 110 << 20];
+    let blob = client.upload_bytes(Digest::hash_bytes(tercet_build::HashFunction::Blake3, &data), data.into()).await;
+    let input = create_entry("input", tercet_build::EntryKind::File { blob: blob.unwrap(), is_executable: false });
+    let result = client.execute_job(&create_job("true", vec![input], &[])).await;
+    assert!(matches!(result, Err(BuildError::InsufficientSpace(_))), "{result:?}");
+}
 
 /// An [`Assignment`] of a job without files, whose references the worker does not need.
 #[derive(Serialize, Deserialize)]
