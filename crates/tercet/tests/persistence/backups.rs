@@ -25,6 +25,14 @@ async fn write_entry(host: &Host) {
     host.connect(&start_node().await).await.evict(NodeId::from_bytes([7; 32])).await.unwrap().unwrap();
 }
 
+/// Evicts `holder` in a successor of the stopped `host` that does not listen, so that the holder keeps its token.
+async fn evict_unnoticed(host: &Host, holder: &Node) {
+    let builder = create_builder(&host.get_path("tercet")).key(NodeKey::load(host.get_path("key")).unwrap());
+    let successor = builder.start().await.unwrap();
+    successor.evict_durably(holder.id()).await.unwrap();
+    successor.shutdown().await;
+}
+
 /// Returns what a reference reads after the host is killed, `script` has run, and the host has started again.
 async fn restart_after_script(host: &mut Host, script: &str) -> Result<u64, ReferenceError> {
     let (_holder, counter) = host.open_counter(1).await;
@@ -41,12 +49,14 @@ async fn backup_of_hard_links_refuses_every_token() {
         for restore in
             ["mv backup/state tercet/state", "rm tercet/*; cp -al backup/* tercet", "cp -alf backup/* tercet"]
         {
+            let (holder, counter) = host.open_counter(1).await;
             host.kill().await;
             is_of_previous_release.then(|| run_host_script(&host, EMPTY_MARKER));
             run_host_script(&host, "rm -rf backup; cp -al tercet backup");
+            evict_unnoticed(&host, &holder).await;
+            run_host_script(&host, restore);
             host.resume().await;
-            write_entry(&host).await;
-            assert_eq!(restart_after_script(&mut host, restore).await, REFUSED, "{restore}");
+            assert_eq!(read_after_restart(&counter).await, REFUSED, "{restore}");
         }
     }
 }
@@ -112,11 +122,7 @@ async fn rollback_of_the_file_system_revives_no_evicted_holder() {
     let (holder, counter) = host.open_counter(1).await;
     host.kill().await;
     run_host_script(&host, "cp -al tercet inodes; mkdir contents; cp tercet/state tercet/length-* contents");
-    // A successor at another port evicts the holder, which therefore keeps its token.
-    let builder = create_builder(&host.get_path("tercet")).key(NodeKey::load(host.get_path("key")).unwrap());
-    let successor = builder.start().await.unwrap();
-    successor.evict_durably(holder.id()).await.unwrap();
-    successor.shutdown().await;
+    evict_unnoticed(&host, &holder).await;
     run_host_script(&host, "rm tercet/*; cp contents/* inodes; mv inodes/* tercet");
     host.resume().await;
     assert!(read_after_restart(&counter).await.is_err(), "the evicted holder has returned");
