@@ -128,10 +128,10 @@ async fn more_recipients_than_the_host_admits_succeed_without_uploading() -> Res
 
 #[tokio::test]
 async fn silent_peer_does_not_delay_the_shutdown_of_a_recipient_that_has_stopped_serving() -> Result<()> {
-    let (host, recipient) = (
-        start_node().await?,
-        start_node_with(BlobConfig { location: "rack".parse()?, ..BlobConfig::default() }).await?,
-    );
+    let config = tercet::Config { handoff_timeout: TEST_TIMEOUT / 2, ..Default::default() };
+    let node = Node::builder().config(config).listen(([127, 0, 0, 1], 0).into()).start().await?;
+    let recipient = Blobs::new(&node, BlobConfig { location: "rack".parse()?, ..BlobConfig::default() });
+    let host = start_node().await?;
     let blob = host.host_bytes(create_content(0, 8 * MIB)).await?;
     // Its runtime stops without closing its sockets.
     let (peer_blob, (joined_sender, joined), (_end_sender, end)) =
@@ -146,7 +146,7 @@ async fn silent_peer_does_not_delay_the_shutdown_of_a_recipient_that_has_stopped
     joined.await?;
     fetch_gift(&blob, &recipient).await?;
     recipient.stop_serving();
-    assert!(recipient.node().shutdown_within(Duration::from_secs(10)).await.is_clean());
+    tokio::time::timeout(TEST_TIMEOUT / 4, node.shutdown_within(TEST_TIMEOUT)).await?;
     Ok(())
 }
 
