@@ -120,6 +120,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [link-rate](decisions/streams/link-rate.md) | Distant sessions take their distance from a nearby peer for a queue. A node with `link_mbit_per_s` corrects that guess, which lets `workloads/distant.toml` pass; without the setting the correction made other stampedes worse, so the defect remains there (K62). |
 | [memory-pools](decisions/streams/memory-pools.md) | Outgoing bytes, arguments and results have pools with a minimum and one queue each, and a receiver can discard a partial payload and request it again. That closes K8, K9, K10, K19 and K20 between nodes of this release, at no cost to a small call. It replaces the special cases, but the code is about 450 lines longer. |
 | [next-scheduler](decisions/streams/next-scheduler.md) | The known causes were fixed inside the existing scheduler, which therefore grew. Longer grants and a replacement of the fallback regime (steps 2 and 3) were then tried, and lost. |
+| [one-file-module](decisions/streams/one-file-module.md) | `tercet/src/disk/` has the one implementation of an open directory, a file that keeps its first error, an atomic replacement and a file's identity. A blob of any size is saved through it, under one lock. A small blob's save takes about 1.5 times as long; the other differences are within the noise. |
 | [payload-priority](decisions/streams/payload-priority.md) | A payload precedes streams in the scheduler and on its connection. |
 | [pool-fairness](decisions/streams/pool-fairness.md) | Waiting in the kernel's accept queue. Replaced by connection-slots. |
 | [reply-memory](decisions/streams/reply-memory.md) | A handler is not polled while its session's replies exceed their limit. |
