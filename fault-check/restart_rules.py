@@ -96,10 +96,9 @@ def check_survival(history: History, verdict: Verdict, reference: Record) -> Non
     # A detached call breaks its reference if its outcome is unknown.
     if was_interrupted and any(call.is_ignored for call in reference.calls):
         causes |= DROP_ERRORS | {"Session("}
-    errors = [
-        reference.state_error,
-        *(call.error for call in reference.calls if "BrokenReference" in (call.error or "")),
-    ]
+    # The running calls of a reference that has broken end with their session's error.
+    pattern = "NotExecuted(BrokenReference" if reference.state_error else "BrokenReference"
+    errors = [reference.state_error, *(call.error for call in reference.calls if pattern in (call.error or ""))]
     unexplained = [error for error in errors if error and not any(cause in error for cause in causes)]
     verdict.expect("a reference to a persistent object survives", not unexplained, reference.id, unexplained[:1])
     if was_interrupted or holder.id not in history.run["survivors"]:

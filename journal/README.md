@@ -632,6 +632,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [own-certificates](bugs/restarts/own-certificates.md) | A host's own certificates did not survive its planned restart |
 | [pause-test-under-load](bugs/restarts/pause-test-under-load.md) | The test that pauses a takeover failed under load |
 | [port-held-by-a-child](bugs/restarts/port-held-by-a-child.md) | A node could not listen on the address of one that had just shut down |
+| [replaced-giver-key](bugs/restarts/replaced-giver-key.md) | A restart broke the gifts of a trusted giver after another one's key was replaced |
 | [replicas-during-takeover](bugs/restarts/replicas-during-takeover.md) | A takeover made `choose_by_key` choose another member |
 | [restoration-at-limits](bugs/restarts/restoration-at-limits.md) | A takeover within the limits broke references with `Limit` |
 | [restored-gift-of-a-promise](bugs/restarts/restored-gift-of-a-promise.md) | The gift of a promise broke at a takeover, or hung and panicked its recipient |

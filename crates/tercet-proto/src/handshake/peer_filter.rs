@@ -12,8 +12,8 @@ pub struct Introduction {
     /// The peer's node ID.
     pub peer: NodeId,
     /// The node whose gift has led to the handshake: it gave the peer a reference to this node's object, or gave this node
-    /// one to the peer's. In a chain of gifts, it is the last giver. A restoration keeps the giver of the session that it
-    /// continues. It is `None` for a URI, and for a certificate that has expired.
+    /// one to the peer's. In a chain of gifts, it is the last giver. A restoration names the giver of the session that it
+    /// continues, and after a refusal the other givers of its references. It is `None` for a URI, and for a certificate that has expired.
     pub giver: Option<NodeId>,
 }
 

@@ -70,6 +70,11 @@ pub(crate) struct QuotaPath(Vec<BranchKey>);
 
 impl QuotaPath {
     const MAX_LENGTH: usize = THRESHOLDS.len();
+
+    /// Returns the node whose branch it names.
+    pub fn find_node(&self) -> Option<NodeId> {
+        if let &BranchKey::Node(node_id) = self.0.first()? { Some(node_id) } else { None }
+    }
 }
 
 wire_struct!(QuotaPath { 0 <= Self::MAX_LENGTH });

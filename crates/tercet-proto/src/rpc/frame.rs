@@ -165,6 +165,8 @@ define_wire_enum! {
         /// The holder withholds its calls for the host's successor, which accepts the session's certificates if `has_record`.
         99 => Restarting { attempt: u64, has_record: bool },
         100 => RestartCancelled,
+        /// Like `RestoreCredential`, with another giver of the holder's references, in case a peer filter refuses that one's.
+        101 => GiverCredential(frame: Box<CredentialFrame>),
         /// The call's handler has advanced, which restarts a timeout that is no fixed deadline.
         110 => Progress(call: CallName),
         /// Precedes the `Confirm` of a reference whose holder may select a further class. It replaces the earlier list.

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tercet::{Config, Context, Node, NodeKey, Reconnecting, ReferenceError, ReferenceState, Remote, ReplicaSet, Uri};
+use tercet::{
+    Config, Context, Node, NodeId, NodeKey, Reconnecting, ReferenceError, ReferenceState, Remote, ReplicaSet, Uri,
+};
 use tercet_check::NodeName;
 use tokio::time::{Instant, sleep};
 
@@ -22,6 +24,18 @@ const HOLDER_COUNT: usize = 3;
 trait Item {
     async fn get_key(&self) -> u64;
     async fn open_item(&self, context: Context, key: u64) -> ItemRef;
+}
+
+#[tercet::interface]
+trait Inbox {
+    async fn put_item(&self, item: ItemRef);
+}
+
+impl Inbox for Arc<Mutex<Vec<ItemRef>>> {
+    async fn put_item(&self, item: ItemRef) {
+        item.ready().await.unwrap();
+        self.lock().push(item);
+    }
 }
 
 struct StoredItem {
@@ -46,6 +60,8 @@ struct Fixture {
     start_count: u32,
     /// The object whose loads fail.
     damaged_key: Option<u64>,
+    /// The `introduction_filter` of each node accepts these nodes, and those that they introduce.
+    trusted_ids: Option<Arc<Mutex<Vec<NodeId>>>>,
 }
 
 impl Fixture {
@@ -63,6 +79,7 @@ impl Fixture {
             origin: Instant::now(),
             start_count: 0,
             damaged_key: None,
+            trusted_ids: None,
         }
     }
 
@@ -71,6 +88,11 @@ impl Fixture {
         let name = NodeName { identity: index as u32, incarnation: self.start_count };
         let process = Arc::new(Process::new(name, self.plan.nodes[index], self.network.clone(), self.origin));
         let mut builder = Node::builder().platform(process.clone()).key(NodeKey::from_bytes([index as u8; 32]));
+        if let Some(ids) = self.trusted_ids.clone() {
+            builder = builder.introduction_filter(move |introduction| {
+                introduction.giver.into_iter().chain([introduction.peer]).any(|id| ids.lock().contains(&id))
+            });
+        }
         if index == HOST {
             let damaged_key = self.damaged_key;
             builder = builder.state_directory("state").object_loader(move |node, key| async move {
@@ -253,4 +275,39 @@ fn reconnecting_looks_its_uri_up_once_the_earlier_object_has_failed_to_load() {
         sleep(SECOND / 20).await;
         assert_eq!(handle.ready().await.unwrap().get_key().await.unwrap(), 1);
     });
+}
+
+/// The gifts of nodes 1 to 3 share the session that the first has introduced. Both ends then trust only one of them, or none.
+#[test]
+fn restoration_passes_the_filters_that_trust_any_giver_of_its_references() {
+    for trusted_index in [Some(1), Some(2), Some(3), None] {
+        run_simulation(async {
+            let (mut fixture, ids) = (Fixture::new(1), [1, 2, 3].map(|index| NodeKey::from_bytes([index; 32]).id()));
+            fixture.plan.nodes.iter_mut().for_each(|node| node.partition_count = 1);
+            let trusted_ids = fixture.trusted_ids.insert(Arc::new(Mutex::new(ids.into()))).clone();
+            let (mut host, holder) = (fixture.start_node(HOST).await, fixture.start_node(4).await.0);
+            let (uri, items) = (publish_item(&host.0, 0).await, Arc::<Mutex<Vec<ItemRef>>>::default());
+            let inbox_uri = holder.publish("inbox", &InboxRef::new(&holder, items.clone())).unwrap();
+            let host_ids = fixture.trusted_ids.take();
+            for index in 1..=3 {
+                let giver = fixture.start_node(index).await.0;
+                let inbox: InboxRef = giver.connect(&inbox_uri).await.unwrap();
+                inbox.put_item(giver.connect(&uri).await.unwrap()).await.unwrap();
+                giver.shutdown().await;
+            }
+            (fixture.trusted_ids, *trusted_ids.lock()) =
+                (host_ids, Vec::from_iter(trusted_index.map(|index| ids[index - 1])));
+            for _ in 0..2 {
+                stop_host(host, 0).await;
+                host = fixture.start_node(HOST).await;
+                let item = items.lock()[trusted_index.unwrap_or(1) - 1].clone();
+                assert_eq!(
+                    item.get_key().await.is_ok(),
+                    trusted_index.is_some(),
+                    "{trusted_index:?}: {:?}",
+                    item.state()
+                );
+            }
+        });
+    }
 }

@@ -8,6 +8,7 @@ use crate::identity::Incarnation;
 use crate::{Address, NodeId, PeerDescription, ReferenceError, Time};
 
 /// Admits a handshake with any later incarnation of a host.
+#[derive(Clone)]
 pub(in crate::rpc) struct HostCredential {
     pub generation: HostGeneration,
     pub incarnation: Incarnation,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::host_credential::{HostCredential, HostGeneration, RestoreToken};
-use super::{Dial, HolderTimer, Origin};
+use super::{Dial, HolderTimer, Introductions, Origin};
 use crate::handshake::Credential;
 use crate::io::SessionKey;
 use crate::memory::Quota;
@@ -36,6 +36,7 @@ pub(in crate::rpc) struct Restoration {
     pub revokers: Vec<(RevokerId, SessionKey)>,
     /// Live sessions whose host may have restarted at another address, with the addresses that they ping.
     pub suspect_sessions: Vec<(SessionKey, Option<SocketAddr>)>,
+    pub introductions: Option<Box<Introductions>>,
     /// The quota of the ended session.
     pub quota: Option<Quota>,
     /// Why that session ended.
@@ -112,6 +113,7 @@ impl Restorations {
                 cause,
                 started_at,
                 deadline,
+                introductions: None,
                 is_postponed: false,
                 is_port_closed: false,
                 has_failed_handshake: false,

@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use super::context::Context;
 use super::peer::TokenIssuer;
+use crate::memory::Quota;
 use crate::rpc::frame::{CredentialFrame, ImportFrame};
+use crate::rpc::holder::MAX_INTRODUCTIONS;
 use crate::rpc::node::Issuer;
-use crate::rpc::persistence::CredentialClaims;
+use crate::rpc::persistence::{CredentialClaims, TokenPeriod};
 use crate::rpc::rights::{GroupMembers, Revocation, RevokerName};
 use crate::wire::Wire;
-use crate::{Event, Features, RevokerId};
+use crate::{Event, Features, NodeId, RevokerId, StoredState};
 
 /// Lets every partition verify the peer's certificates, and tells the peer this node's name.
 pub(super) fn register_issuer(context: &mut Context) {
@@ -61,16 +63,39 @@ fn can_restore(context: &Context) -> bool {
 pub(super) fn start_period(context: &mut Context) {
     let Some(state) = context.tables.node.stored_state.get().filter(|_| can_restore(context)) else { return };
     let (started_at, period) = (context.now(), state.start_period(context.now()));
-    let claims = CredentialClaims { period, giver: context.peer.extras.giver };
-    let frame = CredentialFrame {
+    let (frame, clocks) =
+        (create_credential(state, context.peer.node_id, period, context.peer.extras.giver), state.get_clocks());
+    let (givers, next_renewal, batch_bytes, batch_end) = Default::default();
+    let issuer = TokenIssuer { period, started_at, clocks, givers, next_renewal, batch_bytes, batch_end };
+    context.peer.extras.token_issuer = Some(Box::new(issuer));
+    context.send(&ImportFrame::RestoreCredential(frame));
+}
+
+/// Lets the giver of a reference with `quota` introduce the peer to a successor, if another giver has introduced the session.
+pub(super) fn announce_giver(context: &mut Context, quota: &Quota) -> Option<()> {
+    let (holder, first_giver) = (context.peer.node_id, context.peer.extras.giver?);
+    let giver = quota.get_giver_path(holder).find_node().filter(|&giver| giver != first_giver)?;
+    let is_new =
+        |issuer: &&mut Box<TokenIssuer>| issuer.givers.len() < MAX_INTRODUCTIONS && !issuer.givers.contains(&giver);
+    let issuer = context.peer.extras.token_issuer.as_mut().filter(is_new)?;
+    issuer.givers.push(giver);
+    let frame = create_credential(context.tables.node.stored_state.get()?, holder, issuer.period, Some(giver));
+    context.send(&ImportFrame::GiverCredential(frame));
+    Some(())
+}
+
+fn create_credential(
+    state: &StoredState,
+    holder: NodeId,
+    period: TokenPeriod,
+    giver: Option<NodeId>,
+) -> Box<CredentialFrame> {
+    let claims = CredentialClaims { period, giver };
+    Box::new(CredentialFrame {
         identifier: claims.encode_to_vec(),
-        key: state.keys.compute_credential_key(context.peer.node_id, claims),
+        key: state.keys.compute_credential_key(holder, claims),
         fingerprint: state.keys.fingerprint,
         generation: period.stamp.generation,
         lifetime: state.token_lifetime,
-    };
-    let clocks = state.get_clocks();
-    let issuer = TokenIssuer { period, started_at, clocks, next_renewal: None, batch_bytes: 0, batch_end: 0 };
-    context.peer.extras.token_issuer = Some(Box::new(issuer));
-    context.send(&ImportFrame::RestoreCredential(Box::new(frame)));
+    })
 }

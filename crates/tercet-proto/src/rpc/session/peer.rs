@@ -10,7 +10,7 @@ use crate::lazy_box::{Empty, LazyBox};
 use crate::link::SessionLink;
 use crate::memory::{MemoryAccount, Permit, Quota, Resource};
 use crate::rpc::classes::AnnouncedClasses;
-use crate::rpc::holder::{Dial, HostCredential};
+use crate::rpc::holder::{Dial, HostCredential, Introductions};
 use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::node::NodeState;
 use crate::rpc::persistence::{MachineClocks, TokenPeriod};
@@ -79,6 +79,8 @@ pub(in crate::rpc) struct PeerExtras {
     pub name: String,
     /// The node whose gift has led to the session, if `NodeState::needs_givers`.
     pub giver: Option<NodeId>,
+    /// The other givers of the peer's objects, if the session has a `giver`.
+    pub(super) introductions: Option<Box<Introductions>>,
     /// For this node's objects.
     pub(super) token_issuer: Option<Box<TokenIssuer>>,
     /// For the peer's objects: its latest one.
@@ -101,6 +103,7 @@ impl Empty for PeerExtras {
     const EMPTY: &'static Self = &Self {
         name: String::new(),
         giver: None,
+        introductions: None,
         token_issuer: None,
         credential: None,
         predecessor: None,
@@ -237,6 +240,8 @@ pub(in crate::rpc) struct TokenIssuer {
     pub(super) period: TokenPeriod,
     pub(super) started_at: Time,
     pub(super) clocks: MachineClocks,
+    /// The givers of this period's `GiverCredential` frames.
+    pub(super) givers: Vec<NodeId>,
     /// The exports from this number on still have tokens of the previous period.
     pub(super) next_renewal: Option<ReferenceNumber>,
     /// The renewed tokens since the peer has last acknowledged all of them: their bytes, and their end offset.

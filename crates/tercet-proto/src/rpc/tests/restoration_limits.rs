@@ -163,3 +163,24 @@ fn break_the_queued_references_of_an_evicted_holder() {
     assert!(references.into_iter().all(|id| cluster.get_state(CALLER, id) == expected));
     assert_eq!(cluster.endpoints[CALLER].statistics().retained_session_count, 0);
 }
+
+/// K460.
+#[test]
+#[should_panic(expected = "left: Restoring")]
+fn restore_a_holder_that_has_obtained_its_references_while_the_host_had_more_room() {
+    let config = Config { max_references: 400, ..Config::default() };
+    let (mut cluster, reference) = Cluster::new(&config);
+    let gifts = Vec::from_iter((0..200).map(|_| cluster.give_reference(&reference.into())));
+    let object = cluster.create_object();
+    let uri = cluster.endpoints[HOST].publish("other", object.into()).unwrap();
+    let lookups = [(); 130].map(|()| cluster.endpoints[CALLER].connect(&uri));
+    cluster.run_for(SECOND);
+    assert!(lookups.iter().all(|&id| cluster.get_state(CALLER, id) == ReferenceState::Healthy));
+    assert!(gifts.iter().all(|&id| cluster.get_state(CALLEE, id) == ReferenceState::Healthy));
+    cluster.restart_host(&config);
+    cluster.isolated = Some(CALLEE);
+    cluster.finish_all_loads();
+    cluster.isolated = None;
+    cluster.finish_all_loads();
+    cluster.assert_healthy(CALLEE, &gifts);
+}

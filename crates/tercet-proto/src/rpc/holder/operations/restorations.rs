@@ -190,6 +190,14 @@ pub fn retry_restoration(
     );
 }
 
+/// Dials again at once with another giver, if a peer filter has caused `error`. Returns `None` otherwise, or if none is left.
+pub fn retry_introduction(tables: &mut Tables, generation: HostGeneration, error: &SessionError) -> Option<()> {
+    let Restoration { credential, introductions, .. } = tables.restorations.entries.get_mut(&generation)?;
+    *credential = introductions.as_mut()?.take_alternative(tables.now, credential, error)?.into();
+    tables.restorations.schedule_attempt(&mut tables.holder_timers, generation, tables.now);
+    Some(())
+}
+
 /// Forgets the inherited certificates once they have expired.
 pub fn purge_inheritance(tables: &mut Tables) {
     if let Some(expiry) = tables.node.inheritance.remove_expired(tables.now) {

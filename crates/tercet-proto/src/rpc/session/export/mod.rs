@@ -15,7 +15,7 @@ use smart_default::SmartDefault;
 pub(in crate::rpc) use self::forks::{ForkRequest, Forks};
 use super::Context;
 use super::drop_log::DropLog;
-use super::issuing::register_issuer;
+use super::issuing::{announce_giver, register_issuer};
 use super::peer::TokenIssuer;
 use super::usage::Usage;
 use crate::lazy_box::{Empty, LazyBox};
@@ -587,6 +587,7 @@ fn log_refusal(context: &Context, error: &ReferenceError) {
 /// Sends the token of an open export of a persistent object, unless a later incarnation could not enforce its rights.
 pub(super) fn send_token(context: &mut Context, export: &Export, reference: ReferenceNumber) {
     if let Some(token) = create_token(context, export) {
+        export.quota().and_then(|quota| announce_giver(context, quota));
         context.send(&ImportFrame::RestoreToken { reference, token: &token });
     }
 }

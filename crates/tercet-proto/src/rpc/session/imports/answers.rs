@@ -111,6 +111,7 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
         }
         ImportFrame::SelectableClasses(names) => context.peer.extras.selectable_classes = Some(names.into()),
         ImportFrame::RestoreCredential(frame) => restoration::store_credential(context, *frame)?,
+        ImportFrame::GiverCredential(frame) => restoration::store_giver_credential(context, *frame)?,
         ImportFrame::RestoreToken { reference, token } => restoration::store_token(context, reference, token)?,
         ImportFrame::Restarting { attempt, has_record } => restart::handle_restarting(context, attempt, has_record),
         ImportFrame::RestartCancelled => restart::handle_cancellation(context)?,

@@ -38,6 +38,9 @@ pub(in crate::rpc) fn present_capability(context: &mut Context, id: ReferenceId)
 
 /// Presents member `index` of `group`, which `id` holds, with the other waiting members that have as much time left.
 fn present_group(context: &mut Context, id: ReferenceId, group: &Arc<HeldGroup>, index: u8) {
+    if let Some((_, giver)) = context.peer.extras.giver.zip(group.giver_id).filter(|(first, giver)| first != giver) {
+        context.peer.extras.introductions.get_or_insert_default().add_giver(giver);
+    }
     let (now, references) = (context.now(), &context.tables.references);
     let deadline = references[id].handoff.deadline;
     let start_window = (deadline - now) / START_WINDOW_DIVISOR;

@@ -25,8 +25,19 @@ const IDLE_RESTORATION_SPREAD: Duration = PROBE_INTERVAL;
 /// The wait after a failed load doubles up to this.
 const MAX_LOAD_INTERVAL: Duration = scale(PROBE_INTERVAL, 5, 1);
 
-/// Without an address, the host cannot be dialled again.
 pub(super) fn store_credential(context: &mut Context, frame: CredentialFrame) -> Option<()> {
+    context.peer.extras.credential = Some(create_credential(context, frame)?);
+    Some(())
+}
+
+pub(super) fn store_giver_credential(context: &mut Context, frame: CredentialFrame) -> Option<()> {
+    let credential = create_credential(context, frame)?;
+    context.peer.extras.introductions.get_or_insert_default().add_credential(credential);
+    Some(())
+}
+
+/// Without an address, the host cannot be dialled again.
+fn create_credential(context: &Context, frame: CredentialFrame) -> Option<Arc<HostCredential>> {
     let CredentialFrame { identifier, key, fingerprint, generation, lifetime } = frame;
     let info = context.peer.info()?;
     let addresses = context.peer.dial.as_ref().map_or(&info.addresses, |dial| &dial.addresses);
@@ -40,8 +51,7 @@ pub(super) fn store_credential(context: &mut Context, frame: CredentialFrame) ->
         lifetime: lifetime.min(context.config().restore_token_lifetime),
         expiry: context.now() + lifetime,
     };
-    context.peer.extras.credential = Some(Arc::new(credential));
-    Some(())
+    Some(Arc::new(credential))
 }
 
 pub(super) fn store_token(context: &mut Context, number: ReferenceNumber, token: &[u8]) -> Option<()> {
@@ -86,7 +96,12 @@ fn open_restoration<'a>(
     cause: &ReferenceError,
     delay: Duration,
 ) -> &'a mut Restoration {
-    tables.restorations.open(tables.now, &mut tables.holder_timers, credential, cause, peer.quota(), delay)
+    let restoration =
+        tables.restorations.open(tables.now, &mut tables.holder_timers, credential, cause, peer.quota(), delay);
+    if restoration.is_speculative() {
+        restoration.introductions = peer.extras.introductions.clone();
+    }
+    restoration
 }
 
 /// Returns whether the calls of a reference with a token wait for a sign of its host, and asks for one. A call that is not
@@ -260,6 +275,9 @@ fn take_queued_token<'a>(context: &'a mut Context, id: ReferenceId) -> Option<&'
 }
 
 fn adopt_restoration(context: &mut Context, restoration: Restoration) {
+    if let Some(introductions) = restoration.introductions {
+        context.peer.extras.introductions.get_or_insert_default().extend(*introductions);
+    }
     for (session, _) in restoration.suspect_sessions {
         context.tables.outbox.push(Task::Import(session, ImportMessage::EndObsoleteSession));
     }
@@ -299,6 +317,8 @@ pub(super) fn handle_failed_handshake(context: &mut Context, error: &ReferenceEr
                 context.link.add_jitter(delay)
             })
         }
+        ReferenceError::Session(cause)
+            if restorations::retry_introduction(context.tables, generation, cause).is_some() => {}
         _ => restorations::fail_restoration(context.tables, generation, error),
     }
 }
