@@ -464,6 +464,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Symptom |
 |---|---|
+| [certificates-of-an-idle-giver](bugs/paths-liveness/certificates-of-an-idle-giver.md) | An idle giver issued failing certificates for seconds after its host's restart |
 | [deferred-peers-and-loss](bugs/paths-liveness/deferred-peers-and-loss.md) | Deferred peers timed out at an idle host after two lost datagrams |
 | [dial-back-not-executed](bugs/paths-liveness/dial-back-not-executed.md) | A call that had run was `NotExecuted` after its host had dialled back |
 | [dial-back-route](bugs/paths-liveness/dial-back-route.md) | Gifts of a host behind NAT failed after a lost connection or a restart |
@@ -477,21 +478,30 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [handshake-after-partition](bugs/paths-liveness/handshake-after-partition.md) | After a partition, a new handoff waited for the backoff of older handshakes |
 | [idle-time-as-stall](bugs/paths-liveness/idle-time-as-stall.md) | Idle time before a stall extended the leases of silent peers |
 | [killed-initiator](bugs/paths-liveness/killed-initiator.md) | With one protocol blocked, calls to a killed host waited for their timeout |
+| [late-redial-over-tcp](bugs/paths-liveness/late-redial-over-tcp.md) | A holder without UDP found the successor of a planned stop 0.4 s late |
+| [late-refusal](bugs/paths-liveness/late-refusal.md) | The refusal of a host's old process broke references, or ended the watch of its name |
 | [lease-on-long-round-trip](bugs/paths-liveness/lease-on-long-round-trip.md) | On a long round trip, idle sessions ended in a partition as long as the lease |
+| [lower-lease-of-peer](bugs/paths-liveness/lower-lease-of-peer.md) | Without UDP, a partition within the peer's lower lease ended sessions |
 | [mtu-black-hole](bugs/paths-liveness/mtu-black-hole.md) | Bulk data kept returning to connections that carried nothing |
+| [named-node-behind-nat](bugs/paths-liveness/named-node-behind-nat.md) | A call to a live node behind NAT ended as `PortClosed` |
 | [nat-second-session](bugs/paths-liveness/nat-second-session.md) | Sessions that were started toward a NAT mapping neither followed nor shared it |
 | [nat-without-udp](bugs/paths-liveness/nat-without-udp.md) | Gifts of a host behind NAT failed at a recipient with several partitions, without UDP |
 | [offload-after-one-error](bugs/paths-liveness/offload-after-one-error.md) | One peer's send error turned segmentation offload off for all peers |
+| [one-way-partition](bugs/paths-liveness/one-way-partition.md) | A host that received nothing stayed `Healthy` |
 | [overdue-dial](bugs/paths-liveness/overdue-dial.md) | Bulk data waited a second for a lost SYN |
+| [partition-before-blocked-udp](bugs/paths-liveness/partition-before-blocked-udp.md) | A partition within the lease ended sessions if only TCP worked afterwards |
 | [partition](bugs/paths-liveness/partition.md) | Sessions ended in a partition that was shorter than the lease |
 | [pings-on-unanswered-connection](bugs/paths-liveness/pings-on-unanswered-connection.md) | A session without UDP kept an unanswered connection until its lease expired |
+| [restart-unnoticed-over-tcp](bugs/paths-liveness/restart-unnoticed-over-tcp.md) | A holder without UDP noticed a restart after 70 s |
 | [silent-handshake-connection](bugs/paths-liveness/silent-handshake-connection.md) | A handshake did not replace a connection that dropped all bytes |
 | [slow-fallback](bugs/paths-liveness/slow-fallback.md) | The move to TCP timed out chains of gifts |
 | [small-pool](bugs/paths-liveness/small-pool.md) | Hosts that were cut off blocked a small pool |
+| [stale-addresses-of-a-successor](bugs/paths-liveness/stale-addresses-of-a-successor.md) | A holder looked for a successor at stale addresses for 10 s, or until its token expired |
 | [stale-blocked-address](bugs/paths-liveness/stale-blocked-address.md) | A live host was reported dead after one handshake over TCP |
 | [stale-certificates](bugs/paths-liveness/stale-certificates.md) | Stale certificates made a valid one time out |
 | [stall-as-missing-acknowledgement](bugs/paths-liveness/stall-as-missing-acknowledgement.md) | After its own pause, a host took a healthy caller for unreachable |
 | [unpolled-receiver](bugs/paths-liveness/unpolled-receiver.md) | A receiver that needed a connection was not polled |
+| [withheld-call-over-tcp](bugs/paths-liveness/withheld-call-over-tcp.md) | A paused host was suspect 8 s after a withheld call on a connection |
 
 ### payload-memory
 

@@ -186,6 +186,11 @@ impl RecordReader {
         self.buffer.len()
     }
 
+    pub(crate) fn discard_input(&mut self) {
+        self.buffer.clear();
+        self.packets.clear();
+    }
+
     pub(crate) fn set_key(&mut self, key: &Arc<PacketKey>) {
         self.key = Some(key.clone());
     }

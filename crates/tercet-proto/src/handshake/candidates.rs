@@ -251,17 +251,29 @@ impl Candidates {
         }
     }
 
-    /// The next dial waits at least until `redial_at`.
-    pub fn handle_dial_failure(&mut self, context: &mut Context, id: ConnectionId, is_refused: bool, redial_at: Time) {
+    /// The next dial waits at least until `redial_at`, or exactly until `blocked_redial_at` if datagrams do not reach its address.
+    pub fn handle_dial_failure(
+        &mut self,
+        context: &mut Context,
+        id: ConnectionId,
+        is_refused: bool,
+        redial_at: Time,
+        blocked_redial_at: Option<Time>,
+    ) {
         if let Some(state) = &mut self.dial_back {
             state.connection.take_if(|connection| *connection == id);
         }
         self.resolved.iter_mut().for_each(|other| _ = other.silent_connection.take_if(|connection| *connection == id));
         let Some(candidate) = self.resolved.iter_mut().find(|other| other.connection == Some(id)) else { return };
-        let backoff = context.rng.compute_backoff(ALTERNATIVE_DELAY, candidate.dial_failure_count, PROBE_INTERVAL);
+        // A host that has started since the refusals closes the connection of a ticket that it does not know.
+        let backoff = match candidate.is_tcp_closed && !is_refused {
+            true => Duration::ZERO,
+            false => context.rng.compute_backoff(ALTERNATIVE_DELAY, candidate.dial_failure_count, PROBE_INTERVAL),
+        };
         candidate.connection = candidate.silent_connection.take();
         candidate.is_tcp_closed = is_refused && candidate.connection.is_none();
-        candidate.dial_at = redial_at.max(context.now + backoff);
+        let is_blocked = |_: &Time| context.shared.addresses.blocked.contains(&candidate.address);
+        candidate.dial_at = blocked_redial_at.filter(is_blocked).unwrap_or(redial_at.max(context.now + backoff));
         candidate.dial_failure_count = candidate.dial_failure_count.saturating_add(1);
     }
 

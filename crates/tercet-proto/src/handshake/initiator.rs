@@ -1,6 +1,7 @@
 //! The initiator's side of one handshake.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,9 +10,9 @@ use bytes::Bytes;
 use super::admission::HANDSHAKE_COST;
 use super::candidates::Candidates;
 use super::noise::Mode;
+use super::outage::Outage;
 use super::packet::{HANDSHAKE_VERSION, Header, Retry};
 use super::parameters::{Answer, Refusal};
-use super::planned_outage::{PlannedOutage, SLOW_STEP_INTERVAL};
 use super::request::{Exchange, Request, Step};
 use super::{Agreement, Context, Credential, HandshakeJob, JobOutput, Role, Side};
 use crate::config::MAX_DATAGRAM_BYTES;
@@ -51,9 +52,15 @@ pub(crate) struct Initiator {
     last_retry: Option<Time>,
     /// The version in the latest `VersionMismatch`.
     reported_version: Option<u8>,
-    /// Present until the successor of a host that has stopped for a restart answers.
-    outage: Option<Box<PlannedOutage>>,
+    /// Present if the handshake looks for the successor of a host's process.
+    search: Option<Box<Search>>,
     pub deadline: Time,
+}
+
+struct Search {
+    outage: Outage,
+    /// `Time::MAX` once the host has answered with a `Retry`.
+    resolve_at: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -108,7 +115,7 @@ impl Initiator {
             retransmit_at: now,
             last_retry: None,
             reported_version: None,
-            outage: None,
+            search: None,
             deadline: now + timeout,
         }
     }
@@ -117,14 +124,26 @@ impl Initiator {
         self.request.payload.is_empty()
     }
 
-    /// Looks for the successor of a host that has stopped at `started_at`. `is_port_closed` is an earlier handshake's result.
-    pub fn expect_successor(&mut self, context: &Context, started_at: Time, is_port_closed: bool) {
-        let resolve_at = context.now + SLOW_STEP_INTERVAL;
-        if is_port_closed {
-            // A refused dial ends the handshake.
-            self.candidates.dials_start_at = resolve_at;
+    /// Looks for the successor of a host. `outage.is_port_closed` is an earlier handshake's result.
+    pub fn expect_successor(&mut self, context: &Context, outage: Outage) {
+        let resolve_at = outage.compute_slow_step_time(context.now);
+        if outage.is_planned && outage.is_port_closed {
+            // A refused dial ends the handshake. Without datagrams, only dials can find the successor.
+            self.candidates.dials_start_at = match context.config.paths {
+                Paths::TcpOnly => context.now + (context.now - outage.started_at) / Outage::LONG_OUTAGE_DIVISOR,
+                _ => resolve_at,
+            };
         }
-        self.outage = Some(Box::new(PlannedOutage { started_at, is_port_closed, resolve_at }));
+        let is_port_closed = outage.is_planned && outage.is_port_closed;
+        self.search = Some(Box::new(Search { outage: Outage { is_port_closed, ..outage }, resolve_at }));
+    }
+
+    pub fn is_seeking_successor(&self) -> bool {
+        self.get_outage().is_some()
+    }
+
+    pub fn get_earlier_mapping(&self) -> Option<SocketAddr> {
+        self.search.as_ref()?.outage.mapping
     }
 
     /// Skips the rest of a backoff, unless the host has asked for a delay.
@@ -167,7 +186,7 @@ impl Initiator {
 
     pub fn next_deadline(&self, now: Time, input_lag: InputLag) -> Time {
         let deadline = self.candidates.next_address_at().min(self.deadline);
-        let resolve_at = self.outage.as_ref().map_or(Time::MAX, |outage| outage.resolve_at);
+        let resolve_at = self.search.as_ref().map_or(Time::MAX, |search| search.resolve_at);
         let transmission_at = self.candidates.next_dial_at().min(self.get_retransmission_time());
         let transmission_at = input_lag.postpone_deadline(now, transmission_at).min(resolve_at);
         if self.awaits_response() { deadline.min(transmission_at) } else { deadline }
@@ -289,7 +308,9 @@ impl Initiator {
         // A host that starts later should get a datagram before the next dial, or its session would begin on a connection.
         let awaits_datagram = is_refused && context.config.paths == Paths::Auto;
         let redial_at = if awaits_datagram { self.retransmit_at + self.retransmission_timeout } else { context.now };
-        self.candidates.handle_dial_failure(context, id, is_refused, redial_at);
+        let outage = self.get_outage().filter(|_| is_refused);
+        let blocked_redial_at = outage.map(|outage| outage.compute_repetition_time(context.now));
+        self.candidates.handle_dial_failure(context, id, is_refused, redial_at, blocked_redial_at);
     }
 
     /// Returns the sealed packets that arrived before their keys.
@@ -297,19 +318,24 @@ impl Initiator {
         self.responses.into_iter().filter_map(|(source, _, packet)| (!packet.is_empty()).then_some((source, packet)))
     }
 
+    /// Returns `None` once the host has answered.
+    fn get_outage(&self) -> Option<&Outage> {
+        self.search.as_ref().filter(|search| search.resolve_at < Time::MAX).map(|search| &search.outage)
+    }
+
     fn advance_outage(&mut self, context: &mut Context) {
-        let Some(outage) = &mut self.outage else { return };
+        let Some(Search { outage, resolve_at }) = self.search.as_deref_mut() else { return };
         outage.is_port_closed |= self.candidates.has_closed_port();
-        if outage.resolve_at <= context.now {
-            outage.resolve_at = context.now + SLOW_STEP_INTERVAL;
+        if *resolve_at <= context.now {
+            *resolve_at = outage.compute_slow_step_time(context.now);
             self.candidates.resolve_names_again(context);
         }
     }
 
     fn get_retransmission_time(&self) -> Time {
-        match &self.outage {
-            Some(outage) if self.retransmit_at < Time::MAX => {
-                self.retransmit_at.min(outage.compute_retransmission_time(self.transmitted_at))
+        match self.get_outage() {
+            Some(outage) if outage.is_port_closed && self.retransmit_at < Time::MAX => {
+                self.retransmit_at.min(outage.compute_repetition_time(self.transmitted_at))
             }
             _ => self.retransmit_at,
         }
@@ -390,7 +416,7 @@ impl Initiator {
             None => ((remaining - remaining / 4).max(timeout / 3), timeout / 3),
         };
         let due_at = context.now + retry.delay.min(max_delay);
-        self.outage = None;
+        self.search.iter_mut().for_each(|search| search.resolve_at = Time::MAX);
         (self.last_retry, self.transmission_count, self.retransmit_at) = (Some(retry.sent_at), 0, due_at);
         self.retransmission_timeout = CONTROL_RETRY_INTERVAL.max(retry.delay.min(timeout / 2) / 2);
         self.candidates.dials_start_at = due_at + dial_delay;

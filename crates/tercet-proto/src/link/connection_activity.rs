@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::Transport;
 use super::record_writer::RecordSizer;
 use crate::Time;
 use crate::packet::{BASE_DATAGRAM_BYTES, SecondarySignal};
@@ -51,11 +50,10 @@ impl Activity {
         self.secondary_signal.is_some() || self.is_ack_request_due
     }
 
-    pub fn update_stall_timer(&mut self, transport: &Transport, awaits_answer: bool, round_trip: Duration) {
-        let max_backoff = compute_max_backoff(transport.config.lease_duration);
+    pub fn update_stall_timer(&mut self, now: Time, awaits_answer: bool, round_trip: Duration, lease: Duration) {
+        let max_backoff = compute_max_backoff(lease);
         let timeout = if self.is_slow { 2 * max_backoff } else { CONNECTION_TIMEOUT.min(max_backoff) };
-        self.stall_at =
-            if awaits_answer { self.stall_at.min(transport.now + timeout + 2 * round_trip) } else { Time::MAX };
+        self.stall_at = if awaits_answer { self.stall_at.min(now + timeout + 2 * round_trip) } else { Time::MAX };
     }
 
     pub fn record_packet(&mut self) {

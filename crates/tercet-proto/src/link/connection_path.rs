@@ -179,10 +179,10 @@ impl ConnectionPath {
     }
 
     /// Returns whether there was one.
-    pub fn cancel_fallback_dial(&mut self, transport: &mut Transport, round_trip: Duration) -> bool {
+    pub fn cancel_fallback_dial(&mut self, transport: &mut Transport, lease: Duration) -> bool {
         let State::Dialing(id, SlotKind::FallbackDial) = self.slot.state else { return false };
         transport.pool.abort(id);
-        self.detach(transport, round_trip);
+        self.detach(transport, Duration::ZERO, lease);
         true
     }
 
@@ -340,9 +340,9 @@ impl ConnectionPath {
     }
 
     /// Forgets the connection, which has closed or is closing.
-    pub fn detach(&mut self, transport: &mut Transport, round_trip: Duration) {
+    pub fn detach(&mut self, transport: &mut Transport, round_trip: Duration, lease: Duration) {
         if !self.is_validated() {
-            let limit = PROBE_INTERVAL.min(transport.config.lease_duration / 16);
+            let limit = PROBE_INTERVAL.min(lease / 16);
             self.slot.next_dial_at =
                 transport.now + transport.rng.compute_backoff(DIAL_INTERVAL, self.slot.dial_failure_count, limit);
             self.slot.dial_failure_count = self.slot.dial_failure_count.saturating_add(1);
@@ -383,11 +383,11 @@ impl ConnectionPath {
             || (activity.is_ack_request_due && self.carries_bulk())
     }
 
-    pub fn update_stall_timer(&mut self, transport: &Transport, bytes_in_flight: usize, round_trip: Duration) {
+    pub fn update_stall_timer(&mut self, now: Time, bytes_in_flight: usize, round_trip: Duration, lease: Duration) {
         // A ping stays due while the send buffer is full.
         let has_ping = self.slot.activity.is_ping_due || self.slot.activity.is_ping_unanswered;
         let awaits_answer = self.carries_bulk() && (bytes_in_flight > 0 || has_ping);
-        self.slot.activity.update_stall_timer(transport, awaits_answer, round_trip);
+        self.slot.activity.update_stall_timer(now, awaits_answer, round_trip, lease);
     }
 
     /// Returns the connection if it has stalled. The caller must detach it.

@@ -1,6 +1,7 @@
 //! A link's datagram path: the peer's address, its validation, and the size of datagrams.
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use rand::Rng;
 
@@ -135,8 +136,8 @@ impl DatagramPath {
         }
     }
 
-    pub fn record_challenge(&mut self, transport: &mut Transport) {
-        let limit = transport.config.lease_duration / 2;
+    pub fn record_challenge(&mut self, transport: &mut Transport, lease: Duration) {
+        let limit = lease / 2;
         self.next_challenge_at =
             transport.now + transport.rng.compute_backoff(CONTROL_RETRY_INTERVAL, self.challenge_count, limit);
         self.challenge_count = self.challenge_count.saturating_add(1);

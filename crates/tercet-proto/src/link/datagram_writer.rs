@@ -6,7 +6,7 @@ use super::acks::DATAGRAM_ACK_BYTES;
 use super::cipher::UnsealedPacket;
 use super::fallback::DEFAULT_LINK_COUNT_LOG2;
 use super::timers::FALLBACK_TIMEOUT;
-use super::{Link, LinkEvent, MAX_SHORT_STREAM_BYTES, Transport};
+use super::{Link, LinkEvent, MAX_SHORT_STREAM_BYTES, Reachability, Transport};
 use crate::crypto::TAG_BYTES;
 use crate::packet::{Frame, MAX_CONTROL_PACKET_BYTES, MAX_FRAME_HEADER_BYTES, PathKind};
 use crate::transfer::Direction;
@@ -231,7 +231,7 @@ impl Link {
         let packet = self.begin_datagram(transport, buffer);
         let is_challenge = self.is_challenge_due(now);
         if is_challenge {
-            self.datagram.record_challenge(transport);
+            self.datagram.record_challenge(transport, self.liveness.lease_duration());
         }
         // The answer to a ping lifts the amplification limit without the acknowledgement delay.
         let is_limited = self.datagram.allowance().is_some()
@@ -318,7 +318,7 @@ impl Link {
             Frame::LinkCount(link_count_log2).encode(buffer);
         }
         // After a NAT rebinding, a call to the peer's objects waits for the peer's next datagram.
-        if self.may_give && !self.is_directly_reachable {
+        if self.may_give && self.reachability != Reachability::Direct {
             Frame::KeepAlive.encode(buffer);
         }
     }

@@ -76,9 +76,8 @@ impl Link {
         {
             self.start_silence(transport);
         }
-        // The last chance of a session without datagrams must not wait for a backoff or for the kernel's next SYN.
-        if !self.datagram.is_working() && self.liveness.is_final_ping_due(transport.now) {
-            self.connection.restart_fallback_dial(transport);
+        if self.is_datagram_path_failing() && self.liveness.is_final_ping_due(transport.now) {
+            self.start_final_dial(transport);
         }
         // A closed port must end waiting calls quickly. Thousands of idle peers can die at once, so they use the budget.
         let has_waiter =
@@ -86,11 +85,23 @@ impl Link {
         self.advance_silence(transport, is_port_closed && has_waiter);
     }
 
+    /// The last dial before the lease expires waits for no backoff, no token and no repeated SYN. A session that still uses
+    /// datagrams leaves it to the initiator, so that a host does not dial all of its lost peers at once.
+    fn start_final_dial(&mut self, transport: &mut Transport) {
+        if let Some(silence) = &mut self.silence {
+            if !self.is_initiator || silence.step == Step::Comparison {
+                return;
+            }
+            (silence.step, silence.step_end) = (Step::DatagramPing, Time::ZERO);
+        }
+        self.connection.restart_fallback_dial(transport);
+    }
+
     fn start_silence(&mut self, transport: &mut Transport) {
         let start = transport.now;
         // A probe on an open connection costs the peer no more than a ping.
         let link_count_log2 = if self.connection.is_validated() { 0 } else { self.datagram.peer_link_count_log2 };
-        let delay = transport.rng.draw_delay(compute_spread(transport, link_count_log2));
+        let delay = transport.rng.draw_delay(compute_spread(self.liveness.lease_duration(), link_count_log2));
         self.silence = Some(Box::new(Silence { start, step: Step::Spread, step_end: start + delay }));
         self.datagram.mtu.restart();
         self.connection.set_peer_signal(None);
@@ -110,8 +121,10 @@ impl Link {
         // The kernel repeats a SYN after a second, with no ping before it.
         let probe_timeout = PROBE_INTERVAL / 2 + 2 * round_trip;
         let backoff =
-            PROBE_INTERVAL.max((now - silence.start) / 2).min(compute_max_backoff(transport.config.lease_duration))
-                + transport.rng.draw_delay(compute_spread(transport, self.datagram.peer_link_count_log2));
+            PROBE_INTERVAL.max((now - silence.start) / 2).min(compute_max_backoff(self.liveness.lease_duration()))
+                + transport
+                    .rng
+                    .draw_delay(compute_spread(self.liveness.lease_duration(), self.datagram.peer_link_count_log2));
         let (step, duration) = match silence.step {
             Step::Comparison => {
                 // An overloaded node loses datagrams too, and more connections would only add to its load.
@@ -131,7 +144,7 @@ impl Link {
         match step {
             Step::DatagramPing => self.datagram.is_ping_due = true,
             Step::TcpProbe if self.connection.is_validated() => self.connection.activity_mut().is_ping_due = true,
-            Step::Backoff if self.connection.cancel_fallback_dial(transport, round_trip) => {
+            Step::Backoff if self.connection.cancel_fallback_dial(transport, self.liveness.lease_duration()) => {
                 self.connection.rotate_address(&self.datagram.alternatives)
             }
             _ => {}
@@ -192,7 +205,7 @@ impl Link {
     /// A ping can wait behind a datagram from each peer of either node.
     fn compute_ping_timeout(&self, transport: &Transport) -> Duration {
         let link_count_log2 = self.datagram.peer_link_count_log2.max(transport.count_node_links().ilog2() as u8);
-        2 * self.min_round_trip() + compute_spread(transport, link_count_log2) / 8
+        2 * self.min_round_trip() + compute_spread(self.liveness.lease_duration(), link_count_log2) / 8
     }
 
     fn is_in_step(&self, step: Step) -> bool {
@@ -201,7 +214,7 @@ impl Link {
 }
 
 /// Returns the time over which the peers of a node with that many links spread their packets.
-pub(super) fn compute_spread(transport: &Transport, link_count_log2: u8) -> Duration {
+pub(super) fn compute_spread(lease: Duration, link_count_log2: u8) -> Duration {
     let spread = PROBE_INTERVAL / PEER_PROBES_PER_INTERVAL * (1 << link_count_log2.clamp(DEFAULT_LINK_COUNT_LOG2, 31));
-    spread.min(compute_max_backoff(transport.config.lease_duration))
+    spread.min(compute_max_backoff(lease))
 }

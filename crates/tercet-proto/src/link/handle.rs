@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::poll_queue::Priority;
-use super::{Link, PeerStatus, Sender, Transport};
+use super::{Link, LinkEvent, PeerStatus, Reachability, Sender, Transport};
 use crate::handshake::Initiator;
 use crate::io::SessionKey;
 use crate::packet::{ChannelId, Segment};
@@ -73,6 +73,12 @@ impl SessionLink {
     /// Whether the peer has stopped answering pings. Any fresh packet clears it.
     pub fn is_suspect(&self) -> bool {
         self.get().is_some_and(|link| link.liveness.is_suspect())
+    }
+
+    /// Whether the peer is suspect, or acknowledges no call although its own packets arrive. The application sees this.
+    #[inline]
+    pub fn is_suspect_host(&self) -> bool {
+        self.get().is_some_and(|link| link.liveness.is_suspect() || link.is_unanswered)
     }
 
     /// Whether the peer is suspect and its port has been reported closed, so that its process has probably ended.
@@ -266,8 +272,12 @@ impl LinkHandle<'_> {
     /// While set, the peer acknowledges promptly, which keeps wormholes small, and keeps its NAT mapping current.
     #[inline]
     pub fn set_may_give(&mut self, may_give: bool) {
-        if let Some((link, _)) = self.get_mut() {
+        if let Some((link, transport)) = self.get_mut() {
             link.may_give = may_give;
+            if may_give && link.reachability == Reachability::Named {
+                link.reachability = Reachability::Unverified;
+                transport.emit(LinkEvent::NameNeeded);
+            }
         }
     }
 
@@ -294,9 +304,13 @@ impl LinkHandle<'_> {
         }
     }
 
-    /// Makes the peer acknowledge the next datagram at once.
+    /// Makes the peer acknowledge the next packet at once.
     pub fn request_ping(&mut self) {
-        self.schedule().into_iter().for_each(|(link, _)| link.request_ping());
+        match self.schedule() {
+            Some((link, _)) if !link.uses_datagrams() => link.connection.activity_mut().is_ping_due = true,
+            Some((link, _)) => link.request_ping(),
+            None => {}
+        }
     }
 
     /// Whether the peer is known to have completed the handshake. Until then, a responder's session may come from a replay,

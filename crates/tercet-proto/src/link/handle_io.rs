@@ -7,11 +7,13 @@ use bytes::Bytes;
 
 use super::handle::State;
 use super::poll_queue::Priority;
-use super::{Link, LinkEvent, LinkHandle, Sender, create_connection_limit_error};
+use super::{Link, LinkEvent, LinkHandle, Reachability, Sender, create_connection_limit_error};
 use crate::handshake::{self, Agreement, Credential, Initiator, Outcome, Side};
 use crate::packet::{DatagramBatch, Header, PathKind, SealedHeader, Segment, Source};
 use crate::wire::{Malformed, Wire};
-use crate::{Address, ConnectionId, HandshakeJob, NodeId, Paths, Record, SessionError, SessionId, Time, Transmit};
+use crate::{
+    Address, ConnectionId, HandshakeJob, IoEvent, NodeId, Paths, Record, SessionError, SessionId, Time, Transmit,
+};
 
 /// The life cycle.
 impl LinkHandle<'_> {
@@ -41,6 +43,13 @@ impl LinkHandle<'_> {
     ) -> Option<T> {
         let State::Connecting(pending) = &mut self.link.state else { return None };
         let (host, initiator) = (pending.0.get_host(), &mut pending.0);
+        // A successor behind NAT may have dialled this node in the meantime.
+        if initiator.is_seeking_successor()
+            && initiator.candidates.dial_back.is_none()
+            && self.transport.shared.mapped_addresses.find_session(host).is_some()
+        {
+            initiator.candidates.enable_dial_back(self.transport.now);
+        }
         let route = initiator.candidates.dial_back.as_mut().and_then(|state| {
             let route = self.transport.shared.mapped_addresses.find_session(host);
             state.is_host_connected = matches!(route, Some((true, ..)));
@@ -94,6 +103,28 @@ impl LinkHandle<'_> {
         self.get_dialed_address().or_else(|| self.get()?.datagram.address())
     }
 
+    /// Returns the peer's datagram address, unless the peer is known to listen there.
+    pub fn get_mapping(&self) -> Option<SocketAddr> {
+        self.get().filter(|link| link.reachability != Reachability::Direct)?.datagram.address()
+    }
+
+    /// Answers [`LinkEvent::NameNeeded`].
+    pub fn verify_name(&mut self, address: &Address) {
+        if let Address::Name { host, port } = address.clone() {
+            self.transport.handshakes.resolutions.push_back(IoEvent::Resolve { session: self.id(), host, port });
+        }
+    }
+
+    /// Handles the result of an [`IoEvent::Resolve`] of the handshake, or of [`Self::verify_name`].
+    pub fn handle_resolved(&mut self, addresses: &[SocketAddr]) {
+        match self.get_mut() {
+            Some((link, transport)) => link.compare_name(transport, addresses),
+            None => {
+                _ = self.update_initiator(|initiator, context| initiator.candidates.handle_resolved(context, addresses))
+            }
+        }
+    }
+
     /// Call it for a session from `due_initiators`.
     pub fn poll_handshake(&mut self) -> Option<HandshakeJob> {
         let State::Connecting(pending) = &mut self.link.state else { return None };
@@ -104,16 +135,17 @@ impl LinkHandle<'_> {
     }
 
     pub fn establish(&mut self, agreement: Agreement) {
-        let (mut sender, mut sealed_packets) = (Sender::default(), None);
+        let (mut sender, mut sealed_packets, mut mapping) = (Sender::default(), None, None);
         if let State::Connecting(pending) = std::mem::replace(&mut self.link.state, State::Absent) {
             pending.0.candidates.release(&mut self.transport.borrow_handshakes().0, Some(agreement.source));
+            mapping = pending.0.get_earlier_mapping();
             (sender, sealed_packets) = (pending.1, Some(pending.0.into_sealed_packets()));
         }
         self.transport.keys_by_id.insert(agreement.id, self.key);
         self.transport.keys_by_reset_token.insert(agreement.remote.reset_token, self.key);
         self.link.features = agreement.remote.features & self.config().get_features();
         self.transport.sampled_link = Some(self.key);
-        let link = Link::new(self.transport, self.key, agreement, sender);
+        let link = Link::new(self.transport, self.key, agreement, sender, mapping);
         self.link.state = State::Established(Box::new(link));
         self.schedule();
         for (source, mut packet) in sealed_packets.into_iter().flatten() {
@@ -149,7 +181,7 @@ impl LinkHandle<'_> {
                 if !link.is_initiator {
                     transport.responder.forget_session(link.node_id, link.cipher.remote_id);
                 }
-                if !link.is_directly_reachable {
+                if link.reachability == Reachability::Mapped {
                     transport.shared.mapped_addresses.remove_route(
                         link.node_id,
                         transport.handshakes.partition_index,

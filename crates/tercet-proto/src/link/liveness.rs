@@ -18,7 +18,7 @@ const FINAL_PING_DIVISORS: [u32; 2] = [112, 224];
 /// The unit of `Liveness::round_trip_units`, as a fraction of the lease. The largest value is 1/48 of the lease.
 const ROUND_TRIP_UNIT_DIVISOR: u32 = 48 * u8::MAX as u32;
 /// An awaited peer is suspect after this silence, unless no answer can have arrived yet.
-const MAX_SILENCE: Duration = scale(PROBE_INTERVAL, 5, 2);
+pub(super) const MAX_SILENCE: Duration = scale(PROBE_INTERVAL, 5, 2);
 /// On a long round trip, pings to an awaited peer overlap at this interval, so that one loss causes no suspicion.
 const OVERLAPPING_PING_INTERVAL: Duration = scale(PROBE_INTERVAL, 1, 4);
 /// A partition pings this many awaited peers in a `PROBE_INTERVAL`, which takes a fifth of a core.
@@ -125,6 +125,10 @@ impl Liveness {
 
     pub fn is_awaiting(&self) -> bool {
         self.awaiting_since.is_some()
+    }
+
+    pub fn awaiting_since(&self) -> Option<Time> {
+        self.awaiting_since
     }
 
     pub fn is_probing(&self) -> bool {

@@ -40,6 +40,7 @@ mod tests;
 mod token_bucket;
 mod transport;
 
+use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,7 +58,7 @@ use self::connection_path::ConnectionPath;
 use self::datagram_path::DatagramPath;
 use self::datagram_writer::DATA_OVERHEAD_BYTES;
 use self::fallback::Silence;
-use self::liveness::{Liveness, PeerStatus};
+use self::liveness::{Liveness, MAX_SILENCE, PeerStatus};
 use self::receiver::Receiver;
 use self::recovery::{Recovery, Retransmission};
 use self::round_trip::RoundTripEstimator;
@@ -82,8 +83,7 @@ pub(crate) struct Link {
     node_id: NodeId,
     remote_reset_token: Tag,
     is_initiator: bool,
-    /// The peer listens at its datagram address, so no NAT mapping can expire on the way.
-    is_directly_reachable: bool,
+    reachability: Reachability,
     unconfirmed: Option<Box<Unconfirmed>>,
     cipher: PacketCipher,
     clock: PeerClock,
@@ -105,8 +105,24 @@ pub(crate) struct Link {
     /// Why the session is closing, and when it stops waiting for acknowledgements.
     closing: Option<Box<(SessionError, Time)>>,
     reported_status: PeerStatus,
+    /// An awaited host has acknowledged no datagram for `MAX_SILENCE`, although its own packets may arrive.
+    is_unanswered: bool,
     bytes_sent: u64,
     bytes_received: u64,
+}
+
+/// Whether the peer listens at its datagram address.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reachability {
+    /// It does, so no NAT mapping can expire on the way, and a closed port is the peer's own.
+    Direct,
+    /// It advertises a name with that port, which a NAT may have preserved. The name is resolved once this node holds a reference
+    /// to the peer's objects, so that the callers of a host cause no DNS queries.
+    Named,
+    /// The name has not resolved.
+    Unverified,
+    /// The address may be a NAT's mapping, and the link has a route in `MappedAddresses`.
+    Mapped,
 }
 
 /// What a responder keeps until a sealed packet proves that the first message was not a replay.
@@ -117,8 +133,15 @@ struct Unconfirmed {
 }
 
 impl Link {
-    /// Also emits `Established`. `sender` holds what was written during the handshake.
-    pub fn new(transport: &mut Transport, key: SessionKey, mut agreement: Agreement, sender: Sender) -> Self {
+    /// Also emits `Established`. `sender` holds what was written during the handshake. `mapping` is where an ended session
+    /// has reached the peer behind NAT.
+    pub fn new(
+        transport: &mut Transport,
+        key: SessionKey,
+        mut agreement: Agreement,
+        sender: Sender,
+        mapping: Option<SocketAddr>,
+    ) -> Self {
         // `take_info` adds the dialled address to the advertised ones.
         let is_source_listed = agreement.remote.addresses.0.contains(&agreement.source.address.into());
         let (info, side) = (agreement.take_info(), agreement.side());
@@ -128,19 +151,25 @@ impl Link {
         let [send_keys, receive_keys] =
             secrets.packets.map(|secret| KeySchedule::new(secret, transport.now, lease_duration));
         let (is_initiator, has_connection) = (matches!(role, Role::Initiator { .. }), source.connection.is_some());
-        let is_source_advertised = info.addresses.first().is_some_and(|address| match *address {
-            Address::Ip(address) => address == source.address,
-            Address::Name { port, .. } => port == source.address.port(),
-        });
         let is_mapping_dialled = || {
             !is_source_listed
-                && transport.shared.mapped_addresses.extend_addresses(node_id, &[]).contains(&source.address.into())
+                && (mapping == Some(source.address)
+                    || transport
+                        .shared
+                        .mapped_addresses
+                        .extend_addresses(node_id, &[])
+                        .contains(&source.address.into()))
         };
         // The responder has dialled on request, so it must also renew the lease: nothing else restores a lost connection.
         let is_dialed_back =
             source.connection.is_some_and(|id| transport.pool.find_dialed_address(id).is_some() != is_initiator);
-        let is_directly_reachable =
-            if is_initiator { !(is_dialed_back || is_mapping_dialled()) } else { is_source_advertised };
+        let reachability = match info.addresses.first() {
+            _ if is_initiator && (is_dialed_back || is_mapping_dialled()) => Reachability::Mapped,
+            _ if is_initiator => Reachability::Direct,
+            Some(&Address::Ip(address)) if address == source.address => Reachability::Direct,
+            Some(&Address::Name { port, .. }) if port == source.address.port() => Reachability::Named,
+            _ => Reachability::Mapped,
+        };
         let datagram_address = dial_address.filter(|_| is_initiator && transport.config.paths == Paths::Auto);
         let peer_address = datagram_address.unwrap_or(source.address);
         let mut link = Self {
@@ -148,7 +177,7 @@ impl Link {
             node_id,
             remote_reset_token: remote.reset_token,
             is_initiator,
-            is_directly_reachable,
+            reachability,
             unconfirmed: None,
             cipher: PacketCipher::new(remote.session, send_keys, receive_keys),
             clock: PeerClock::new(transport.now, remote.clock),
@@ -171,6 +200,7 @@ impl Link {
             recent_message_count: 0,
             closing: None,
             reported_status: PeerStatus::Responsive,
+            is_unanswered: false,
             bytes_sent: 0,
             bytes_received: 0,
         };
@@ -217,7 +247,7 @@ impl Link {
 
     pub fn statistics(&self, transport: &Transport) -> PeerStatistics {
         PeerStatistics {
-            is_suspect: self.liveness.is_suspect(),
+            is_suspect: self.liveness.is_suspect() || self.is_unanswered,
             uses_datagrams: self.uses_datagrams(),
             datagram_bytes: self.datagram.mtu.datagram_bytes(),
             has_connection: self.connection.is_connected(),
@@ -380,10 +410,11 @@ impl Link {
         if let Some(id) = self.connection.id() {
             let is_idle = self.is_idle() && backlog.unacknowledged == 0 && self.is_confirmed();
             let has_datagrams = self.datagram.is_proven() && self.silence.is_none();
-            transport.pool.record_session_state(id, is_idle, has_datagrams, round_trip);
+            let lease = self.liveness.lease_duration();
+            transport.pool.record_session_state(id, is_idle, has_datagrams, round_trip, lease);
             self.request_secondary(transport, features);
             self.update_secondaries(transport);
-            self.connection.update_stall_timer(transport, self.sender.count_primary_bytes(), round_trip);
+            self.connection.update_stall_timer(now, self.sender.count_primary_bytes(), round_trip, lease);
             if self.has_record(now) {
                 transport.pool.signal_writable(id);
             }
@@ -396,22 +427,53 @@ impl Link {
             self.recovery.reset_backoff();
         }
         let (deferral, link_count_log2) = (self.compute_ack_deferral(), self.datagram.peer_link_count_log2);
-        self.recovery.update_timer(transport, backlog.in_datagrams, deferral, link_count_log2);
+        self.recovery.update_timer(transport, backlog.in_datagrams, deferral, link_count_log2, self.liveness.lease);
         if self.sender.messages.backlog().unacknowledged > 0 {
             self.liveness.unacknowledged_since.get_or_insert(now);
         }
         self.compact();
+        let answer_deadline = if self.recovery.has_overdue_data() || self.is_unanswered {
+            self.check_answers(transport)
+        } else {
+            Time::MAX
+        };
 
         // These take effect in a poll. One that is already due waits for a path, not for a timer.
         let poll_deadlines = [self.acks.deadline, self.next_challenge_at()];
         let poll_deadlines = poll_deadlines.into_iter().flatten().filter(|&deadline| deadline > now);
         let probe_deadline = self.liveness.deadline(transport, &self.recovery.round_trip);
         let silence_deadline = self.recovery.timeout_at.unwrap_or(Time::MAX).min(self.compute_fallback_time());
-        let deadline = transport.input_lag.postpone_deadline(now, silence_deadline.min(probe_deadline));
+        let deadline =
+            transport.input_lag.postpone_deadline(now, silence_deadline.min(probe_deadline).min(answer_deadline));
         let connection_deadline =
             if self.connection.is_unused() { Time::MAX } else { self.connection.deadline(now, self.compute_demand()) };
         let deadline = deadline.min(self.liveness.lease_expiry()).min(connection_deadline);
         poll_deadlines.chain(self.closing.as_ref().map(|closing| closing.1)).fold(deadline, Time::min)
+    }
+
+    /// Updates `is_unanswered`, and returns when it becomes true. The retransmissions are its probes, so it sends nothing.
+    #[cold]
+    fn check_answers(&mut self, transport: &mut Transport) -> Time {
+        let has_messages = self.may_give && self.uses_datagrams() && self.sender.messages.backlog().in_datagrams > 0;
+        let deadline = match (self.recovery.unacknowledged_since(), self.liveness.awaiting_since()) {
+            (Some(sent_at), Some(awaiting_since)) if has_messages => {
+                let start = if self.is_unanswered { sent_at } else { sent_at.max(awaiting_since) };
+                start + MAX_SILENCE.max(3 * self.min_round_trip())
+            }
+            // The peer does not recover because the calls to it time out.
+            (Some(sent_at), None) if has_messages && self.is_unanswered => sent_at + MAX_SILENCE,
+            _ => Time::MAX,
+        };
+        let is_unanswered = deadline <= transport.read_time();
+        if std::mem::replace(&mut self.is_unanswered, is_unanswered) != is_unanswered && !self.liveness.is_suspect() {
+            transport.emit(LinkEvent::StatusChanged);
+            if is_unanswered {
+                transport.counters.peers_suspected += 1;
+                let (peer, address) = (self.node_id, self.datagram.peer_address);
+                log_limited!(INFO, %peer, %address, "the peer is suspect: it acknowledges no message");
+            }
+        }
+        if is_unanswered { Time::MAX } else { deadline }
     }
 
     /// The length of the `stall` is a range, since the node may have been idle until its first timer was due.

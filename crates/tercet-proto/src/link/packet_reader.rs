@@ -250,7 +250,7 @@ impl Link {
                 transport.transfers[Direction::Incoming].record_retransmissions(transport.now, self.key, byte_count)
             }
             Frame::KeepAlive => {
-                let spread = compute_spread(transport, self.datagram.peer_link_count_log2);
+                let spread = compute_spread(self.liveness.lease_duration(), self.datagram.peer_link_count_log2);
                 self.liveness.set_keep_alive_interval(Some(4 * spread));
             }
             Frame::Padding | Frame::Unknown | Frame::Data(_) | Frame::Ack(_) | Frame::Close(_) => {}

@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 
 use super::mapped_addresses::Route;
 use super::recovery::Recovery;
-use super::{Link, LinkEvent, Transport};
+use super::{Link, LinkEvent, Reachability, Transport};
+use crate::address::canonicalize;
 use crate::packet::{PathKind, Source};
 use crate::timers::RENEWAL_COUNT;
 use crate::{ConnectionId, PeerDescription, log_limited};
@@ -14,7 +15,7 @@ impl Link {
     pub(super) fn detach_connection(&mut self, transport: &mut Transport) {
         self.close_secondaries(transport);
         self.connection.record_close(transport, self.sender.backlog().on_connection());
-        self.connection.detach(transport, self.min_round_trip());
+        self.connection.detach(transport, self.min_round_trip(), self.liveness.lease_duration());
         self.connection.rotate_address(&self.datagram.alternatives);
         self.sender.rewind(PathKind::Connection);
         self.share_address(transport);
@@ -26,7 +27,7 @@ impl Link {
         // An initiator may refuse all dials, but while it lives it dials again for its next renewal.
         let is_overdue = transport.now - self.last_arrival() > self.liveness.lease_duration() / RENEWAL_COUNT;
         let has_tcp_worked = self.connection.is_address_proven || (self.connection.was_closed && is_overdue);
-        let is_udp_closed = self.is_directly_reachable && self.is_port_closed(transport);
+        let is_udp_closed = self.reachability == Reachability::Direct && self.is_port_closed(transport);
         let is_closed = match is_refused {
             true => is_udp_closed || (has_tcp_worked && self.is_datagram_path_failing()),
             false => is_udp_closed && !self.connection.is_address_proven && (self.is_initiator || is_overdue),
@@ -62,11 +63,13 @@ impl Link {
                     self.compare_paths(transport);
                 }
             }
-            _ if self.is_initiator && self.is_directly_reachable => {}
+            _ if self.is_initiator && self.reachability == Reachability::Direct => {}
             // The initiator can seal a packet only if the response reached this address.
             (_, Some(address)) if address == source.address && is_first => self.datagram.validate_address(),
             (_, previous) => {
-                self.is_directly_reachable &= previous.is_none_or(|previous| previous == source.address);
+                if previous.is_some_and(|previous| previous != source.address) {
+                    self.reachability = Reachability::Mapped;
+                }
                 // A new port alone is a NAT rebinding on the same path (RFC 9000, section 9.4).
                 if previous.is_some_and(|previous| previous.ip() != source.address.ip()) {
                     self.recovery = Recovery::default();
@@ -141,8 +144,17 @@ impl Link {
         }
     }
 
+    /// Compares the peer's datagram address with the `addresses` of the name that it advertises.
+    pub(super) fn compare_name(&mut self, transport: &Transport, addresses: &[SocketAddr]) {
+        if self.reachability == Reachability::Unverified && !addresses.is_empty() {
+            let is_listed = addresses.iter().any(|&address| canonicalize(address) == self.datagram.peer_address);
+            self.reachability = if is_listed { Reachability::Direct } else { Reachability::Mapped };
+            self.share_address(transport);
+        }
+    }
+
     pub(super) fn share_address(&self, transport: &Transport) {
-        if !self.is_directly_reachable {
+        if self.reachability == Reachability::Mapped {
             let datagram_address = self.datagram.address().filter(|_| !self.is_initiator || self.datagram.is_working());
             let route = Route {
                 datagram_address,

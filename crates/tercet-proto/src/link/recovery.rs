@@ -102,6 +102,7 @@ impl Recovery {
         bytes_in_flight: usize,
         deferral: Nanos,
         peer_link_count_log2: u8,
+        lease: Nanos,
     ) {
         if bytes_in_flight == 0 {
             (self.timeout_at, self.is_window_limited) = (None, false);
@@ -111,7 +112,7 @@ impl Recovery {
                 self.unacknowledged_since = start;
             }
             let timeout = transport.compute_probe_timeout(&self.round_trip);
-            let limit = compute_max_backoff(transport.config.lease_duration);
+            let limit = compute_max_backoff(lease.into());
             let mut backoff = transport.rng.compute_backoff(timeout, self.timeout_count, limit);
             // A single loss is repaired at once. A second timeout more likely means that one of the nodes has a queue.
             if self.timeout_count > 0 {

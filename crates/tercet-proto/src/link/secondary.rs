@@ -262,9 +262,20 @@ impl Link {
         let round_trip = self.min_round_trip();
         for (&id, secondary) in &mut self.connection.secondaries_mut().connections {
             let load = self.sender.compute_load(Some(id));
-            transport.pool.record_session_state(id, load.active_count == 0, true, round_trip);
+            transport.pool.record_session_state(
+                id,
+                load.active_count == 0,
+                true,
+                round_trip,
+                self.liveness.lease_duration(),
+            );
             if secondary.expected_token.is_none() {
-                secondary.activity.update_stall_timer(transport, load.bytes_in_flight > 0, round_trip);
+                secondary.activity.update_stall_timer(
+                    transport.now,
+                    load.bytes_in_flight > 0,
+                    round_trip,
+                    self.liveness.lease_duration(),
+                );
             }
             if secondary.activity.has_secondary_frame() || self.sender.has_secondary_data(id) {
                 transport.pool.signal_writable(id);

@@ -45,7 +45,7 @@ pub(crate) enum LinkEvent {
     Segment(Segment),
     /// Bytes were sent or acknowledged.
     BacklogReduced,
-    /// `is_suspect` or `is_unresponsive` changed.
+    /// `is_suspect`, `is_suspect_host` or `is_unresponsive` changed.
     StatusChanged,
     /// The peer's port has stayed closed. It repeats with each refused dial; the session continues.
     PortClosed(Box<PeerDescription>),
@@ -56,6 +56,8 @@ pub(crate) enum LinkEvent {
         partition: u8,
         key: SessionKey,
     },
+    /// The session must pass the peer's first address to `verify_name`.
+    NameNeeded,
     /// The session must end.
     Closed(SessionError),
 }

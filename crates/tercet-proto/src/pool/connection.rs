@@ -54,6 +54,8 @@ pub(super) struct Connection {
     pub round_trip: Duration,
     /// How long a dial has waited for its answer. The round trip of a new session includes its wait for the slot.
     pub max_round_trip: Duration,
+    /// The lower lease of the two nodes, once the connection has a link.
+    pub session_lease: Duration,
     /// A packet that does not come from a session's channels.
     pub pending_packet: Option<Bytes>,
     pub is_writable_signaled: bool,
@@ -73,6 +75,7 @@ impl Connection {
             is_bulk_only: false,
             round_trip: Duration::ZERO,
             max_round_trip: Duration::MAX,
+            session_lease: Duration::MAX,
             pending_packet: None,
             is_writable_signaled: false,
             timer: Timer::default(),
@@ -93,7 +96,7 @@ impl Connection {
             Stage::Dialing | Stage::Anonymous | Stage::Draining => self.step_deadline(),
             Stage::Authorized => self.stage_start + config.handoff_timeout,
             // Pings renew `active_at` even if the connection drops them.
-            Stage::Unanswered => self.stage_start + config.lease_duration / 4,
+            Stage::Unanswered => self.stage_start + config.lease_duration.min(self.session_lease) / 4,
             Stage::Validated => self.active_at + config.lease_duration / 4,
         }
     }

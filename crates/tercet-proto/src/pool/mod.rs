@@ -144,6 +144,11 @@ impl Pool {
         self.queued_count() == 0 && self.connections.get(&id).is_some_and(|other| other.stage == Stage::Unanswered)
     }
 
+    /// Whether connection `id` has no session, and stays open only until its peer has read a final packet.
+    pub fn is_rejected(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|other| other.stage == Stage::Draining && other.session.is_none())
+    }
+
     pub fn mark_secondary(&mut self, id: ConnectionId) {
         self.granted_connections.remove(&id);
         self.secondary_connections.insert(id);
@@ -257,10 +262,17 @@ impl Pool {
         Some(connection.address)
     }
 
-    pub fn record_session_state(&mut self, id: ConnectionId, is_idle: bool, has_datagrams: bool, round_trip: Duration) {
+    pub fn record_session_state(
+        &mut self,
+        id: ConnectionId,
+        is_idle: bool,
+        has_datagrams: bool,
+        round_trip: Duration,
+        lease: Duration,
+    ) {
         if let Some(connection) = self.connections.get_mut(&id) {
             (connection.is_session_idle, connection.is_bulk_only) = (is_idle, has_datagrams);
-            connection.round_trip = round_trip.min(connection.max_round_trip);
+            (connection.round_trip, connection.session_lease) = (round_trip.min(connection.max_round_trip), lease);
             if !has_datagrams {
                 self.granted_connections.remove(&id);
             }

@@ -93,7 +93,11 @@ impl ConnectionHandle<'_> {
         });
         if result.is_err() {
             self.partition.transport.counters.packets_dropped += 1;
-            self.partition.transport.pool.abort(self.id);
+            match self.partition.transport.pool.is_rejected(self.id) {
+                // The peer does not know yet that its large packets lack a session. An abort would discard the `Reset`.
+                true => reader.discard_input(),
+                false => self.partition.transport.pool.abort(self.id),
+            }
         }
         result.is_ok()
     }

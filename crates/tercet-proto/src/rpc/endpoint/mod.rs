@@ -24,6 +24,7 @@ use super::holder::{Capability, State};
 use super::node::NodeState;
 use super::partition::Partition;
 use super::partition::giving::{issue_certificate, poll_gift};
+use super::session::imports;
 use super::tables::{STEP_SIZE, Tables};
 use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
 use crate::handshake::{Handshakes, LocalNode};
@@ -284,6 +285,9 @@ impl Endpoint {
         self.0.run_tasks();
         let route = poll_gift(&mut self.0, &gift);
         let result = route.map(|route| route.and_then(|_| issue_certificate(&mut self.0, &gift, recipient, true)));
+        if result.is_ready() {
+            self.0.update_context(self.0.tables.references[gift.gift.reference].peer, imports::probe_silent_host);
+        }
         gifts::release_gift(&mut self.0.tables, gift);
         result.map_ok(|new| new.certificate)
     }

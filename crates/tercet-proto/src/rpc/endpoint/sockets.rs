@@ -201,7 +201,6 @@ impl Endpoint {
 
     /// Reports the result of [`IoEvent::Resolve`], which is empty on failure.
     pub fn handle_resolved(&mut self, session: SessionId, addresses: Vec<SocketAddr>) {
-        self.0
-            .update_initiator(session, |initiator, context| initiator.candidates.handle_resolved(context, &addresses));
+        self.0.update_link_by_id(session, |link| link.handle_resolved(&addresses));
     }
 }

@@ -1,8 +1,10 @@
 //! What lets a holder reach a later incarnation of its host.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::address::MAX_ADDRESSES;
 use crate::crypto::Secret;
 use crate::identity::Incarnation;
 use crate::{Address, NodeId, PeerDescription, ReferenceError, Time};
@@ -12,6 +14,7 @@ use crate::{Address, NodeId, PeerDescription, ReferenceError, Time};
 pub(in crate::rpc) struct HostCredential {
     pub generation: HostGeneration,
     pub incarnation: Incarnation,
+    /// Those with which the first session with any process of the host has started.
     pub addresses: Vec<Address>,
     pub identifier: Vec<u8>,
     pub key: Secret,
@@ -24,6 +27,22 @@ pub(in crate::rpc) struct HostCredential {
 }
 
 impl HostCredential {
+    /// Returns where the host's successor may listen: at the `mapping` that a session has used last, at the credential's
+    /// addresses, and at those that the host has `advertised`. The limit drops IP addresses before names.
+    pub fn list_addresses(&self, mapping: Option<SocketAddr>, advertised: &[Address]) -> Vec<Address> {
+        let mut addresses = Vec::from_iter(mapping.map(Address::from));
+        for address in self.addresses.iter().chain(advertised) {
+            if !addresses.contains(address) {
+                addresses.push(address.clone());
+            }
+        }
+        while addresses.len() > MAX_ADDRESSES {
+            let last_ip = addresses.iter().rposition(|address| matches!(address, Address::Ip(_)));
+            addresses.remove(last_ip.filter(|&index| index > 0).unwrap_or(addresses.len() - 1));
+        }
+        addresses
+    }
+
     pub(super) fn create_timeout_error(&self, timeout: Duration) -> ReferenceError {
         let peer = PeerDescription::new(self.generation.host, self.addresses.clone()).into();
         ReferenceError::RestoreTimeout { timeout, peer }

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use super::host_credential::{HostCredential, HostGeneration, RestoreToken};
 use super::{Dial, HolderTimer, Introductions, Origin};
-use crate::handshake::Credential;
+use crate::handshake::{Credential, Outage};
 use crate::io::SessionKey;
 use crate::memory::Quota;
 use crate::rpc::tables::{Outbox, Task};
 use crate::time::{Timer, TimerSet};
 use crate::timers::{PROBE_INTERVAL, scale};
-use crate::{NodeId, ReferenceError, ReferenceId, RevokerId, SessionError, Time};
+use crate::{Address, NodeId, ReferenceError, ReferenceId, RevokerId, SessionError, Time};
 
 /// The interval at which a session pings a closed port.
 pub(in crate::rpc) const RETRY_INTERVAL: Duration = scale(PROBE_INTERVAL, 1, 2);
@@ -50,6 +50,11 @@ pub(in crate::rpc) struct Restoration {
     /// Its latest handshake has found the port closed.
     pub is_port_closed: bool,
     pub(super) has_failed_handshake: bool,
+    /// Where the successor is looked for, as [`Self::set_addresses`] has recorded it.
+    addresses: Vec<Address>,
+    mapping: Option<SocketAddr>,
+    /// The session of its current handshake. The failure of an earlier one says nothing about the host's present process.
+    pub handshake: Option<SessionKey>,
     /// Only its latest timer starts an attempt.
     timer_number: u64,
 }
@@ -82,10 +87,21 @@ impl Restoration {
         self.cause == ReferenceError::Session(SessionError::Restarted)
     }
 
+    /// Records where a session has last known the host: its NAT `mapping`, and what it has `advertised`.
+    pub fn set_addresses(&mut self, mapping: Option<SocketAddr>, advertised: &[Address]) {
+        self.mapping = mapping;
+        self.addresses = self.credential.list_addresses(mapping, advertised);
+    }
+
+    pub fn describe_outage(&self) -> Outage {
+        let Self { started_at, is_port_closed, mapping, .. } = *self;
+        Outage { started_at, is_planned: self.is_planned(), is_port_closed, mapping }
+    }
+
     pub fn prepare_dial(&self, now: Time) -> (Dial, Credential) {
-        let HostCredential { generation, addresses, identifier, key, giver, .. } = &*self.credential;
+        let HostCredential { generation, identifier, key, giver, .. } = &*self.credential;
         let (identifier, expected_delay) = (identifier.clone(), Duration::ZERO);
-        let dial = Dial::new(addresses.clone(), Origin::Restoration(*generation), now);
+        let dial = Dial::new(self.addresses.clone(), Origin::Restoration(*generation), now);
         (dial, Credential { identifier, key: *key, expected_delay, host_incarnation: None, giver: *giver })
     }
 }
@@ -105,6 +121,9 @@ impl Restorations {
             let (references, revokers, suspect_sessions, started_at, deadline, timer_number) = Default::default();
             let (credential, quota, cause) = (credential.clone(), quota.cloned(), cause.clone());
             Restoration {
+                addresses: credential.addresses.clone(),
+                mapping: None,
+                handshake: None,
                 credential,
                 references,
                 revokers,
@@ -129,7 +148,8 @@ impl Restorations {
                 _ => Duration::ZERO,
             };
             (restoration.cause, restoration.started_at) = (cause.clone(), now.saturating_sub(silence));
-            restoration.is_postponed = restoration.is_planned();
+            (restoration.is_postponed, restoration.handshake) = (restoration.is_planned(), None);
+            restoration.has_failed_handshake = false;
             self.schedule_attempt(timers, credential.generation, now + delay);
         }
         self.entries.get_mut(&credential.generation).expect("it was just inserted")

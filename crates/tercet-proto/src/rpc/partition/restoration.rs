@@ -9,7 +9,7 @@ use crate::rpc::session::imports;
 pub(super) fn attempt_restoration(partition: &mut Partition, generation: HostGeneration) {
     if let Some(restoration) = partition.tables.restorations.entries.get_mut(&generation) {
         restoration.is_postponed = false;
-        let is_suspect = |key| partition.sessions.get(key).is_some_and(|session| session.link.is_suspect());
+        let is_suspect = |key| partition.sessions.get(key).is_some_and(|session| session.link.is_suspect_host());
         restoration.suspect_sessions.retain(|&(key, _)| is_suspect(key));
     }
     if !restorations::prune_restoration(&mut partition.tables, generation) {
@@ -37,15 +37,15 @@ pub(super) fn attempt_restoration(partition: &mut Partition, generation: HostGen
         .first()
         .filter(|_| restoration.is_speculative())
         .and_then(|own| own.1.map(Box::new));
-    let outage = restoration.is_planned().then_some((restoration.started_at, restoration.is_port_closed));
+    let outage = restoration.describe_outage();
     let dial = restoration.prepare_dial(partition.tables.now);
     match may_dial.then(|| routing::dial_host(partition, generation.host, &quota, dial)) {
         Some(Ok(key)) => {
+            partition.tables.restorations.entries.entry(generation).and_modify(|own| own.handshake = Some(key));
             _ = partition.update_link(key, |link| {
                 link.update_initiator(|initiator, context| {
                     initiator.candidates.excluded_address = silent_address;
-                    outage
-                        .inspect(|&(start, is_port_closed)| initiator.expect_successor(context, start, is_port_closed));
+                    initiator.expect_successor(context, outage);
                 })
             })
         }

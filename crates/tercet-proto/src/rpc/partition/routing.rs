@@ -14,7 +14,7 @@ use crate::rpc::lifecycle::Phase;
 use crate::rpc::session::{Context, Peer, Session, SessionState, imports};
 use crate::rpc::tables::HolderMessage;
 use crate::timers::{PROBE_INTERVAL, scale};
-use crate::{Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, log_limited};
+use crate::{Address, Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, log_limited};
 
 /// The name of an older handshake may lead to another address by now. A lookup starts its own, or has it resolved again.
 const MAX_JOINABLE_AGE: Duration = scale(PROBE_INTERVAL, 1, 4);
@@ -168,7 +168,7 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
     let (mut handshakes, mut must_wait) = (Vec::new(), false);
     for (key, session @ Session { link, .. }) in sessions.find_live(capability.host()) {
         let dial = session.peer.dial.as_ref().filter(|dial| dial.addresses == capability.addresses());
-        if awaits_successor(partition, session, origin) {
+        if awaits_successor(partition, session, origin, capability.addresses()) {
             return Some(Selection::WaitFor(vec![key]));
         }
         match (session.peer.info(), dial, origin) {
@@ -211,7 +211,13 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
 }
 
 /// Whether a capability of `origin` waits for the end of a restarting host's session, or for the handshake that replaces it.
-fn awaits_successor(partition: &Partition, Session { peer, .. }: &Session, origin: Origin) -> bool {
+/// That handshake may never end if the capability has other `addresses`.
+fn awaits_successor(
+    partition: &Partition,
+    Session { peer, .. }: &Session,
+    origin: Origin,
+    addresses: &[Address],
+) -> bool {
     match (peer.info(), peer.dial.as_ref().map(|dial| dial.origin), origin) {
         (Some(info), _, Origin::Certificate { incarnation, .. }) => {
             peer.withholds_certificates() && (info.incarnation == incarnation || is_successor(peer, incarnation))
@@ -219,6 +225,10 @@ fn awaits_successor(partition: &Partition, Session { peer, .. }: &Session, origi
         (Some(_), ..) => peer.is_restarting(),
         (None, Some(Origin::Restoration(generation)), _) => {
             partition.tables.restorations.entries.get(&generation).is_some_and(|own| own.is_planned())
+                && peer
+                    .dial
+                    .as_ref()
+                    .is_some_and(|dial| addresses.iter().all(|address| dial.addresses.contains(address)))
         }
         (None, ..) => false,
     }

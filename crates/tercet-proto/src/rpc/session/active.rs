@@ -56,13 +56,22 @@ impl ActiveSession<'_> {
                     let error = dial.explain_refusal(incarnation, host_time);
                     imports::refuse_waiters(&mut self.context, incarnation, host_time);
                     if let Some(generation) = imports::find_dialed_generation(&self.context) {
-                        restorations::refuse_restoration(self.context.tables, generation, incarnation);
+                        restorations::refuse_restoration(
+                            self.context.tables,
+                            generation,
+                            self.context.link.key(),
+                            incarnation,
+                        );
                     }
                     self.end_link(&error);
                 }
                 LinkEvent::DialBackNeeded { partition, key } => {
                     let message = HolderMessage::RequestDialBack(key, self.context.link.id());
                     self.context.tables.outbox.post_to_holder(partition, message);
+                }
+                LinkEvent::NameNeeded => {
+                    let address = self.context.peer.info().and_then(|info| info.addresses.first());
+                    address.inspect(|address| self.context.link.verify_name(address));
                 }
                 LinkEvent::Closed(error) => self.end_link(&ReferenceError::Session(error)),
             }
@@ -182,6 +191,7 @@ impl ActiveSession<'_> {
             // A restarted peer may answer only a final ping, which is sent after the lease.
             _ => self.context.link.last_arrival() + self.context.config().lease_duration,
         };
+        imports::record_mapping(&mut self.context);
         self.context.link.release();
         self.end(error, last_issue);
     }

@@ -82,7 +82,10 @@ impl Imports {
 
     pub(super) fn is_awaiting_peer(&self) -> bool {
         let revocation_count = self.issuer.as_ref().map_or(0, |issuer| issuer.pending_revocations.len());
-        self.credit.used_bytes() + revocation_count > 0 || self.unconfirmed_count > 0 || self.awaits_resolve
+        self.credit.used_bytes() + revocation_count > 0
+            || self.unconfirmed_count > 0
+            || self.awaits_resolve
+            || !self.waiters.is_empty()
     }
 
     pub(super) fn next_backoff_deadline(&self) -> Option<Time> {

@@ -19,14 +19,17 @@ mod memory_waits;
 mod order;
 mod pipelines;
 mod prerequisites;
+mod reachability;
 mod replays;
 mod reserved_results;
 mod restart;
 mod restoration;
 mod restoration_limits;
 mod retention;
+mod routes;
 mod sessions;
 mod stored_frames;
+mod successors;
 mod suspended_references;
 mod throttle;
 mod timeouts;
@@ -71,6 +74,7 @@ struct Network {
     dial_counts: [usize; 3],
     /// The endpoint to which every name resolves.
     named_endpoint: Option<usize>,
+    routes: routes::Routes,
 }
 
 const CALLER: usize = 0;
@@ -104,6 +108,7 @@ impl Network {
             now: Time::ZERO,
             dial_counts: [0; 3],
             named_endpoint: None,
+            routes: Default::default(),
         }
     }
 
@@ -158,18 +163,24 @@ impl Network {
             let is_lost = [Some(index), Some(destination)].contains(&self.isolated)
                 || [Some(index), Some(destination)].contains(&self.rejected)
                 || self.unreachable == Some(destination)
+                || self.routes.is_dead(transmit.destination)
                 || [Some([index, destination]), Some([destination, index])].contains(&self.cut);
-            if self.rejected == Some(destination) {
+            let source = self.routes.get_source(index);
+            if self.unreachable == Some(destination) {
+                self.routes.lost_datagrams.push((source, datagram.clone()));
+            }
+            if self.rejected == Some(destination) || self.routes.is_rejected(transmit.destination) {
                 self.endpoints[index].handle_datagram_error(transmit.destination, DatagramError::PortClosed);
             }
             if let Some(receiver) = self.endpoints.get_mut(destination).filter(|_| !is_lost) {
-                receiver.handle_datagram(create_address(index), &mut datagram);
+                receiver.handle_datagram(source, &mut datagram);
                 receiver.run_handshakes();
             }
             datagram.clear();
         }
         while let Some(event) = self.endpoints[index].poll_io_event() {
             self.dial_counts[index] += 1;
+            self.route_event(index, &event);
             if let (&IoEvent::Resolve { session, .. }, Some(named)) = (&event, self.named_endpoint) {
                 self.endpoints[index].handle_resolved(session, vec![create_address(named)]);
             }

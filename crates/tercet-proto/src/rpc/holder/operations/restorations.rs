@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{capacity, references, revocation};
+use crate::handshake::Outage;
 use crate::identity::Incarnation;
 use crate::io::SessionKey;
 use crate::rpc::audit::compare_counts;
@@ -16,8 +17,8 @@ use crate::time::Timer;
 use crate::timers::{INITIAL_TIMEOUT, scale};
 use crate::{Event, ReferenceError, ReferenceId, SessionError, Time};
 
-/// In a long outage, the wait between two handshakes is this part of its duration.
-const LONG_OUTAGE_DIVISOR: u32 = 64;
+/// After the old process of a host has refused a handshake, the wait for the next one is this part of the outage.
+const REFUSAL_DIVISOR: u32 = 8;
 /// After a planned stop the successor is expected soon, and each handshake after the first sets its own pace.
 const PLANNED_RETRY_INTERVAL: Duration = scale(INITIAL_TIMEOUT, 1, 5);
 
@@ -182,7 +183,7 @@ pub fn retry_restoration(
         true => PLANNED_RETRY_INTERVAL,
         false => outage.clamp(INITIAL_TIMEOUT, RETRY_INTERVAL),
     };
-    let delay = delay.max(outage / LONG_OUTAGE_DIVISOR);
+    let delay = delay.max(outage / Outage::LONG_OUTAGE_DIVISOR);
     tables.restorations.schedule_attempt(
         &mut tables.holder_timers,
         generation,
@@ -216,11 +217,34 @@ pub fn close_restorations(tables: &mut Tables) {
     }
 }
 
-/// Handles the refusal of the credential by this incarnation of the host.
-pub fn refuse_restoration(tables: &mut Tables, generation: HostGeneration, incarnation: Incarnation) {
-    let Some(Restoration { credential, cause, .. }) = tables.restorations.entries.get(&generation) else { return };
-    let error = if incarnation == credential.incarnation { cause.clone() } else { ReferenceError::RestoreRefused };
-    fail_restoration(tables, generation, &error);
+/// Records the end of the handshake of `session`. Returns whether that was the restoration's current one.
+pub fn end_handshake(tables: &mut Tables, generation: HostGeneration, session: SessionKey) -> bool {
+    let restoration = tables.restorations.entries.get_mut(&generation);
+    restoration.is_some_and(|restoration| restoration.handshake.take_if(|own| *own == session).is_some())
+}
+
+/// Handles the refusal of the credential by this incarnation of the host, in the handshake of `session`.
+pub fn refuse_restoration(
+    tables: &mut Tables,
+    generation: HostGeneration,
+    session: SessionKey,
+    incarnation: Incarnation,
+) {
+    if !end_handshake(tables, generation, session) {
+        return;
+    }
+    let restoration = &tables.restorations.entries[&generation];
+    let is_stopping =
+        matches!(restoration.cause, ReferenceError::Session(SessionError::Restarted | SessionError::Shutdown));
+    if incarnation != restoration.credential.incarnation {
+        fail_restoration(tables, generation, &ReferenceError::RestoreRefused);
+    } else if is_stopping || restoration.is_speculative() {
+        let min_delay = (tables.now - restoration.started_at) / REFUSAL_DIVISOR;
+        retry_restoration(tables, generation, false, |delay| delay.max(min_delay));
+    } else {
+        // The process has outlived its session, so the earlier calls of these references may still run.
+        fail_restoration(tables, generation, &restoration.cause.clone());
+    }
 }
 
 pub fn fail_restoration(tables: &mut Tables, generation: HostGeneration, error: &ReferenceError) {

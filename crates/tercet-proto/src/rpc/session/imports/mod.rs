@@ -17,8 +17,8 @@ pub(in crate::rpc) use self::host_clock::await_host_clock;
 pub(in crate::rpc) use self::issuer::{bind_revokers, check_classes, has_issued, issue_certificate};
 pub(in crate::rpc) use self::presentation::{poll_handshake, present_capability};
 pub(in crate::rpc) use self::restart::withhold_gift;
-pub(super) use self::restoration::find_dialed_generation;
-pub(in crate::rpc) use self::restoration::{expedite_import, restore_imports};
+pub(in crate::rpc) use self::restoration::{expedite_import, probe_silent_host, restore_imports};
+pub(super) use self::restoration::{find_dialed_generation, record_mapping};
 use self::routes::{insert_import, list_imports, notify_watchers, remove_import, repeat_presentations};
 pub(in crate::rpc) use self::sending::{send_calls, send_next_call};
 use super::{Context, StreamOwner};
@@ -114,8 +114,8 @@ pub(super) fn advance(context: &mut Context) -> Option<Time> {
 
 #[inline]
 fn update_suspicion(context: &mut Context) {
-    if context.imports.is_suspect != context.link.is_suspect() {
-        context.imports.is_suspect = context.link.is_suspect();
+    if context.imports.is_suspect != context.link.is_suspect_host() {
+        context.imports.is_suspect = context.link.is_suspect_host();
         notify_watchers(context);
         if context.imports.is_suspect {
             // The name in a URI may lead to another process by now.

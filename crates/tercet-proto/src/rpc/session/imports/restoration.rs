@@ -22,6 +22,8 @@ const MAX_TRUSTED_SILENCE: Duration = scale(PROBE_INTERVAL, 2, 1);
 /// After a planned stop, holders that need nothing of the successor return within this time, so that they do not delay the others
 /// (`journal/decisions/handoffs/planned-restart-runtime.md`).
 const IDLE_RESTORATION_SPREAD: Duration = PROBE_INTERVAL;
+/// The longest wait between two copies of a restoration's first message.
+const MAX_HANDSHAKE_BACKOFF: Duration = scale(PROBE_INTERVAL, 5, 4);
 /// The wait after a failed load doubles up to this.
 const MAX_LOAD_INTERVAL: Duration = scale(PROBE_INTERVAL, 5, 1);
 
@@ -40,7 +42,11 @@ pub(super) fn store_giver_credential(context: &mut Context, frame: CredentialFra
 fn create_credential(context: &Context, frame: CredentialFrame) -> Option<Arc<HostCredential>> {
     let CredentialFrame { identifier, key, fingerprint, generation, lifetime } = frame;
     let info = context.peer.info()?;
-    let addresses = context.peer.dial.as_ref().map_or(&info.addresses, |dial| &dial.addresses);
+    // A restoration's handshake has further addresses, which would accumulate with each move of the host.
+    let addresses = match context.peer.get_credential() {
+        Some(previous) => &previous.addresses,
+        None => context.peer.dial.as_ref().map_or(&info.addresses, |dial| &dial.addresses),
+    };
     let credential = HostCredential {
         generation: HostGeneration { host: context.peer.node_id, fingerprint, number: generation },
         incarnation: info.incarnation,
@@ -91,7 +97,7 @@ fn suspend_import(context: &mut Context, id: ReferenceId, cause: &ReferenceError
 }
 
 fn open_restoration<'a>(
-    Context { tables, peer, .. }: &'a mut Context,
+    Context { link, tables, peer, .. }: &'a mut Context,
     credential: &Arc<HostCredential>,
     cause: &ReferenceError,
     delay: Duration,
@@ -101,7 +107,17 @@ fn open_restoration<'a>(
     if restoration.is_speculative() {
         restoration.introductions = peer.extras.introductions.clone();
     }
+    if let Some(info) = peer.info().filter(|_| restoration.is_speculative()) {
+        restoration.set_addresses(link.get_mapping().or(peer.extras.last_mapping.as_deref().copied()), &info.addresses);
+    }
     restoration
+}
+
+/// Keeps the NAT mapping of a persistent host beyond the end of its link.
+pub(in crate::rpc::session) fn record_mapping(context: &mut Context) {
+    if context.peer.get_credential().is_some() {
+        context.peer.extras.last_mapping = context.link.get_mapping().map(Box::new);
+    }
 }
 
 /// Returns whether the calls of a reference with a token wait for a sign of its host, and asks for one. A call that is not
@@ -140,6 +156,14 @@ fn may_have_stopped(context: &Context) -> bool {
     link.last_arrival() + MAX_TRUSTED_SILENCE <= context.now() || link.is_acknowledgement_missing() || link.is_suspect()
 }
 
+/// Pings a persistent host that may have restarted. Call it for a certificate that travels in no message, whose recipient
+/// cannot report its refusal.
+pub(in crate::rpc) fn probe_silent_host(context: &mut Context) {
+    if context.peer.get_credential().is_some() && may_have_stopped(context) {
+        context.link.probe();
+    }
+}
+
 /// Lets the references continue whose host has answered after its port was reported closed.
 pub(super) fn resume_references(context: &mut Context) {
     for &id in context.imports.entries.values().filter(|_| context.peer.get_credential().is_some()) {
@@ -149,16 +173,17 @@ pub(super) fn resume_references(context: &mut Context) {
     }
 }
 
-/// Looks for the successor of a suspect host at the addresses that no ping would reach: the others of its name, or the
-/// advertised ones of a host that has started the session.
+/// Looks for the successor of a suspect host at the addresses that no ping would reach. A host that listens where this node
+/// has dialled it, and has no name, gets no handshake at its other interfaces, since it may only be overloaded.
 #[cold]
 pub(super) fn watch_host_name(context: &mut Context) -> Option<()> {
     let (credential, address) = (context.peer.get_credential()?.clone(), context.link.get_pinged_address());
+    let may_move = context.peer.dial.is_none() || context.link.get_mapping().is_some();
     let is_unpinged = |own: &Address| match own {
         Address::Name { .. } => true,
-        own => context.peer.dial.is_none() && address.is_none_or(|address| *own != address.into()),
+        own => may_move && address.is_none_or(|address| *own != address.into()),
     };
-    if !credential.addresses.iter().any(is_unpinged) {
+    if !credential.addresses.iter().chain(&context.peer.info()?.addresses).any(is_unpinged) {
         return None;
     }
     let has_revokers = context.imports.issuer.as_ref().is_some_and(|issuer| !issuer.revokers.is_empty());
@@ -310,11 +335,17 @@ pub(in crate::rpc::session) fn find_dialed_generation(context: &Context) -> Opti
 /// Repeats a restoration's handshake, unless `error` is the host's answer.
 pub(super) fn handle_failed_handshake(context: &mut Context, error: &ReferenceError) {
     let Some(generation) = find_dialed_generation(context).filter(|_| context.peer.info().is_none()) else { return };
+    if !restorations::end_handshake(context.tables, generation, context.link.key()) {
+        return;
+    }
     match error {
         ReferenceError::Session(cause) if cause.allows_another_handshake() => {
             let is_port_closed = matches!(cause, SessionError::PortClosed(_));
+            // The wait counts from the last copy of the first message.
+            let is_timeout = matches!(cause, SessionError::HandshakeTimeout { .. });
+            let silence = if is_timeout { MAX_HANDSHAKE_BACKOFF } else { Duration::ZERO };
             restorations::retry_restoration(context.tables, generation, is_port_closed, |delay| {
-                context.link.add_jitter(delay)
+                context.link.add_jitter(delay).saturating_sub(silence)
             })
         }
         ReferenceError::Session(cause)

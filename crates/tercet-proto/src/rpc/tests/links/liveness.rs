@@ -321,3 +321,39 @@ fn exclude_a_stall_of_the_node_from_its_wait_for_an_acknowledgement() {
         assert!(!network.link(node, peer).is_unresponsive(), "node={node}");
     }
 }
+
+#[test]
+fn keep_idle_sessions_if_only_tcp_works_after_a_partition_as_long_as_the_lease() {
+    for idle_ms in [5000, 6000, 7000, 7400] {
+        let mut network = Network::create_star(&Config::default(), 10);
+        network.run_for(idle_ms);
+        (0..=10).for_each(|index| network.set_firewall(index, Firewall::Drop, Firewall::Drop));
+        network.run_for(60_000);
+        (0..=10).for_each(|index| network.set_firewall(index, Firewall::Drop, Firewall::Accept));
+        network.run_for(6000);
+        let errors = Vec::from_iter(network.nodes.iter().flat_map(|node| &node.errors));
+        assert!(errors.is_empty(), "idle_ms={idle_ms}: {errors:?}");
+    }
+}
+
+#[test]
+fn keep_a_session_without_datagrams_through_a_partition_as_long_as_the_peers_lower_lease() {
+    for idle_ms in (0..200).step_by(10) {
+        let config = Config { lease_duration: std::time::Duration::from_secs(1), ..Config::default() };
+        let mut network = Network::create_star(&config, 0);
+        network.nodes[HOST].udp = Firewall::Drop;
+        network.add_node(&Config::default(), false);
+        network.connect(CLIENT, HOST);
+        network.run_for(2000 + idle_ms);
+        network.nodes[HOST].tcp = Firewall::Drop;
+        network.block_connection(network.list_written_bytes().len() - 1);
+        network.run_for(900);
+        network.nodes[HOST].tcp = Firewall::Accept;
+        network.call_and_run(1000);
+        assert_eq!(
+            (network.nodes[HOST].message_bytes, &network.nodes[CLIENT].errors[..]),
+            (4, &[][..]),
+            "idle_ms={idle_ms}"
+        );
+    }
+}

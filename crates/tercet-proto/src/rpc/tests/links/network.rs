@@ -302,6 +302,7 @@ impl Network {
                 LinkEvent::Refused(..) => panic!("a raw endpoint accepts any credential"),
                 LinkEvent::Confirmed
                 | LinkEvent::DialBackNeeded { .. }
+                | LinkEvent::NameNeeded
                 | LinkEvent::Segment(_)
                 | LinkEvent::BacklogReduced => {}
             }
