@@ -733,6 +733,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [restart-ends-node](bugs/tercet-build/restart-ends-node.md) | `restart` ended a healthy scheduler, and hung on a shard without its directory |
 | [restore-in-place](bugs/tercet-build/restore-in-place.md) | A replaced result returned after all shards were restored over their directories |
 | [restored-inode](bugs/tercet-build/restored-inode.md) | A restore returned replaced results on a file system without creation times |
+| [restored-removal](bugs/tercet-build/restored-removal.md) | A replaced result returned when the shards with restored copies of its replacement left |
 | [restored-result](bugs/tercet-build/restored-result.md) | A replaced action result returned when every shard was restored |
 | [resumed-gateway](bugs/tercet-build/resumed-gateway.md) | A gateway that resumed from a pause searched with its old list |
 | [reused-input-properties](bugs/tercet-build/reused-input-properties.md) | One action's owner and extended attributes reached another's cached output |
@@ -762,6 +763,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [truncated-copy](bugs/tercet-build/truncated-copy.md) | A truncated copy was never replaced |
 | [truncated-input](bugs/tercet-build/truncated-input.md) | A command ran with an emptied input |
 | [unconfirmed-first-map](bugs/tercet-build/unconfirmed-first-map.md) | A gateway that started before the shards stopped all builds |
+| [unmounted-inputs](bugs/tercet-build/unmounted-inputs.md) | An action waited for two minutes for an input on an unmounted shard |
 | [unmounted-shard](bugs/tercet-build/unmounted-shard.md) | A shard whose disk was unmounted denied its blobs, and confirmed new ones that vanished |
 | [unreadable-blob](bugs/tercet-build/unreadable-blob.md) | A blob that the disk could not read stayed present |
 | [unstarted-command](bugs/tercet-build/unstarted-command.md) | Workers that were briefly short of descriptors failed healthy actions |

@@ -86,6 +86,14 @@ impl BuildError {
         matches!(self, Self::Call(_) | Self::Unavailable(_) | Self::Io(_) | Self::BufferFull(_) | Self::StaleMap { .. })
     }
 
+    /// Converts a shard's error from reading the blob `digest`. After a failure of its disk, the client searches for another copy.
+    pub(crate) fn into_remote_read(self, digest: Digest) -> Self {
+        match self {
+            Self::Io(_) => Self::Missing(vec![digest]),
+            error => error,
+        }
+    }
+
     /// Marks an error that another node has returned, so that it is not taken for a failure of this node's resources.
     pub(crate) fn into_remote(self) -> Self {
         match self {

@@ -80,7 +80,7 @@ impl InputCache {
     ) -> Result<CachedInput, FetchError> {
         let blob = match allow_verification(shard, digest).share(digest).await {
             Err(error) if is_unsupported(&error) => return Err(FetchError::Unsupported),
-            result => result.map_err(BuildError::from)?.map_err(BuildError::into_remote)?,
+            result => result.map_err(BuildError::from)?.map_err(|error| error.into_remote_read(digest))?,
         };
         let (path, _token) = (directory.resolve_path(path), directory.clone_token());
         let open_file = move || {

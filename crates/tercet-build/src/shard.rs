@@ -75,7 +75,7 @@ pub trait Shard {
         record: Record,
         is_repair: bool,
     ) -> Result<(), BuildError>;
-    /// Makes lookups of `key` ask every shard, unless this one has at least `record_version`.
+    /// Makes lookups of `key` ask every shard, unless this one has at least `record_version`. It discards an earlier record.
     async fn mark_record(&self, version: MapVersion, key: Digest, record_version: u64) -> Result<(), BuildError>;
     /// Makes this shard include `digest` in its next repair for any shard, since a copy of it is on no candidate.
     async fn mark_substitute(&self, version: MapVersion, digest: Digest) -> Result<(), BuildError>;
@@ -113,7 +113,7 @@ pub trait Output {
 
 /// Calls [`Shard::get`] with a timeout that allows for the size of `digest`.
 pub(crate) async fn open_blob(shard: &ShardRef, digest: Digest, offset: u64) -> Result<ByteStream> {
-    allow_verification(shard, digest).get(digest, offset).await?.map_err(BuildError::into_remote)
+    allow_verification(shard, digest).get(digest, offset).await?.map_err(|error| error.into_remote_read(digest))
 }
 
 /// Returns `shard` with a timeout in which it can verify the blob `digest`.
@@ -274,8 +274,13 @@ impl Shard for DiskShard {
 
     async fn mark_record(&self, version: MapVersion, key: Digest, record_version: u64) -> Result<()> {
         let mark = async {
-            if self.store.read_record(key).await?.as_record().is_none_or(|record| record.version < record_version) {
+            let copy = self.store.read_record(key).await?;
+            if copy.as_record().is_none_or(|record| record.version < record_version) {
                 self.replica.mark_incomplete(Key::Record(key), Authority::None);
+                // The mark ends with this process, and the shard with the later record can leave the map.
+                if copy.has_version() && record_version < u64::MAX {
+                    self.store.discard_record(key, record_version).await?;
+                }
             }
             Ok(())
         };

@@ -3,6 +3,9 @@
 //! Any node can edit its copy. Copies merge entry by entry, so no node or quorum must be up for a change.
 //! `journal/decisions/applications/shard-map-proofs.md` states the rules.
 
+#[cfg(test)]
+mod model;
+
 use std::collections::{BTreeMap, HashMap};
 
 use serde::{Deserialize, Serialize};

@@ -137,6 +137,39 @@ async fn abandoned_shards_that_return_neither_deny_a_blob_nor_bring_back_a_recor
 }
 
 #[tokio::test]
+async fn replaced_record_does_not_return_when_shards_with_restored_copies_of_its_replacement_leave() {
+    let (fixture, key) = (Fixture::start_shards(3).await, hash_text("key"));
+    let ((client, list), directory) = (connect_with_list(&fixture.cluster).await, fixture.directory.path());
+    client.write_record(key, "old".into()).await.unwrap();
+    let snapshot = RecordSnapshot::create(directory, 2..3, key);
+    client.write_record(key, "new".into()).await.unwrap();
+    snapshot.restore_files();
+    for path in [0, 1].map(|index| locate_shard_record(directory, index, key)) {
+        fs::copy(&path, directory.join("copy")).and_then(|_| fs::rename(directory.join("copy"), path)).unwrap();
+    }
+    list.send_modify(|uris| drop(uris.drain(..2)));
+    wait_until(|| fixture.client.shard_map().list_holders().count() == 1).await;
+    assert_eq!(fixture.client.read_record(key).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn job_uses_the_other_copies_of_inputs_whose_directory_is_away() {
+    let fixture = Fixture::start_shards(3).await;
+    let mut inputs = Vec::new();
+    for (path, prefix) in [("small", "text".into()), ("large", "x".repeat(1 << 20))] {
+        let text = fixture.select_texts(&prefix, |candidates| candidates[0] == 0).next().unwrap();
+        inputs.push(upload_input(&fixture.client, path, text.leak()).await);
+    }
+    fs::rename(fixture.directory.path().join("shard-0"), fixture.directory.path().join("away")).unwrap();
+    for input in inputs {
+        // The worker and the scheduler would each repeat the read for over 30 s.
+        let job = create_job("true", vec![input], &[]);
+        let execution = tokio::time::timeout(20 * UNDECIDED_PERIOD, fixture.client.execute_job(&job)).await;
+        execution.expect("the job leaves the failed shard").unwrap();
+    }
+}
+
+#[tokio::test]
 async fn write_is_not_confirmed_with_a_map_that_two_shards_cannot_store() {
     let fixture = Fixture::start_shards_with_size_limits(5).await;
     let (client, list) = connect_with_list(&fixture.cluster).await;

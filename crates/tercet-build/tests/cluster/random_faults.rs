@@ -15,7 +15,7 @@ use rand::{
 };
 use rustix::process::Signal;
 use tercet::Uri;
-use tercet_build::{Client, Result};
+use tercet_build::{Client, Result, ShardStatus};
 use tokio::{sync::watch, time::sleep};
 
 use crate::{fixture::*, shards::*};
@@ -38,6 +38,21 @@ enum Fault {
     RollbackBesideOutage,
     /// One shard is taken over while the other, which has an empty disk, catches up.
     TakeoverDuringCatchUp,
+    /// Two shards leave the list, and then join again. Two random faults overlap during each change.
+    FaultsDuringChanges,
+    /// The list lacks two paused shards for a while.
+    HalfWrittenList,
+}
+
+/// A fault of one shard in [`inject_outages`].
+#[derive(Clone, Copy, Debug)]
+enum Outage {
+    Kill,
+    Terminate,
+    Pause,
+    Takeover,
+    EmptyDisk,
+    Unmount,
 }
 
 /// What the clients have been told.
@@ -52,6 +67,26 @@ struct History {
 
 #[tokio::test]
 async fn confirmed_files_outlast_random_faults() {
+    use Fault::*;
+    check_faults(&[
+        Restart,
+        Pause,
+        EmptyDisk,
+        Rollback,
+        Removal,
+        EmptyDiskBesideOutage,
+        RollbackBesideOutage,
+        TakeoverDuringCatchUp,
+    ])
+    .await
+}
+
+#[tokio::test]
+async fn confirmed_files_outlast_pairs_of_faults_during_changes_of_the_map() {
+    check_faults(&[&[Fault::FaultsDuringChanges; 3][..], &[Fault::HalfWrittenList]].concat()).await
+}
+
+async fn check_faults(faults: &[Fault]) {
     let read_variable = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let (seed, round_count) = (read_variable("TERCET_SEED", 1), read_variable("TERCET_FAULT_ROUNDS", 1));
     let (mut fixture, history) =
@@ -61,18 +96,7 @@ async fn confirmed_files_outlast_random_faults() {
     let writes = join_all((0..WRITER_COUNT).map(|index| write_files(&writer, &history, index)));
     let reads = join_all([(); 4].map(|()| read_files(&reader, &history, StdRng::from_rng(&mut rng))));
     let inject_faults = async {
-        use Fault::*;
-        let mut faults = [
-            Restart,
-            Pause,
-            EmptyDisk,
-            Rollback,
-            Removal,
-            EmptyDiskBesideOutage,
-            RollbackBesideOutage,
-            TakeoverDuringCatchUp,
-        ]
-        .repeat(round_count as usize);
+        let mut faults = faults.repeat(round_count as usize);
         faults.shuffle(&mut rng);
         for fault in faults {
             inject_fault(&mut fixture, &list, fault, &mut rng).await;
@@ -97,6 +121,7 @@ async fn inject_fault(fixture: &mut Fixture, list: &watch::Sender<Vec<Uri>>, fau
     let (uris, indices) = (load_shard_uris(&fixture.cluster), rand::seq::index::sample(rng, SHARD_COUNT, 2));
     let (index, other_index) = (indices.index(0), indices.index(1));
     let other_uris = [&uris[..index], &uris[index + 1..]].concat();
+    let remaining_uris = Vec::from_iter(other_uris.iter().filter(|uri| **uri != uris[other_index]).cloned());
     let (snapshot, delay) = (fixture.create_snapshot(index), Duration::from_millis(rng.random_range(100..400)));
     println!("{fault:?} of shard {index}, with shard {other_index} and a delay of {delay:?}");
     sleep(delay).await;
@@ -138,8 +163,60 @@ async fn inject_fault(fixture: &mut Fixture, list: &watch::Sender<Vec<Uri>>, fau
             sleep(3 * delay).await;
             fixture.cluster.shards[other_index].restart().await.unwrap();
         }
+        Fault::FaultsDuringChanges => {
+            for new_uris in [remaining_uris, uris.clone()] {
+                list.send_replace(new_uris.clone());
+                let is_in_map =
+                    |uri: &Uri| fixture.client.shard_map().find_status(uri.node_id()) != Some(ShardStatus::Removed);
+                wait_until(|| uris.iter().all(|uri| is_in_map(uri) == new_uris.contains(uri))).await;
+                inject_outages(fixture, delay, rng).await;
+                wait_for_repair(&new_uris).await;
+            }
+        }
+        Fault::HalfWrittenList => {
+            for (new_uris, signal) in [(remaining_uris, Signal::STOP), (uris.clone(), Signal::CONT)] {
+                indices.iter().for_each(|index| fixture.cluster.shards[index].send_signal(signal).unwrap());
+                list.send_replace(new_uris);
+                sleep(Duration::from_secs(3) + delay).await;
+            }
+        }
     }
     wait_for_repair(&uris).await;
+}
+
+/// Makes two outages overlap. Only the first can destroy copies, so one of each file survives.
+async fn inject_outages(fixture: &mut Fixture, duration: Duration, rng: &mut StdRng) {
+    use Outage::*;
+    let outages = [Kill, Terminate, Pause, Takeover, Unmount, EmptyDisk];
+    let outages = [&outages[..], &outages[..outages.len() - 1]].map(|outages| *outages.choose(rng).unwrap());
+    let outages = Vec::from_iter(rand::seq::index::sample(rng, SHARD_COUNT, 2).into_iter().zip(outages));
+    println!("  {outages:?}");
+    let locate_directories = |fixture: &Fixture, index| {
+        ["shard", "unmounted"].map(|prefix| fixture.directory.path().join(format!("{prefix}-{index}")))
+    };
+    for &(index, outage) in &outages {
+        let [directory, other_directory] = locate_directories(fixture, index);
+        match outage {
+            Kill | EmptyDisk => fixture.kill_shard(index).await,
+            Terminate => fixture.cluster.shards[index].send_signal(Signal::TERM).unwrap(),
+            Pause => fixture.cluster.shards[index].send_signal(Signal::STOP).unwrap(),
+            Takeover => fixture.take_over_shard(index).await,
+            Unmount => std::fs::rename(directory, other_directory).unwrap(),
+        }
+        if let EmptyDisk = outage {
+            fixture.replace_data(index, None);
+        }
+    }
+    for (index, outage) in outages {
+        sleep(3 * duration).await;
+        let [directory, other_directory] = locate_directories(fixture, index);
+        match outage {
+            Kill | Terminate | EmptyDisk => fixture.cluster.shards[index].restart().await.unwrap(),
+            Pause => fixture.cluster.shards[index].send_signal(Signal::CONT).unwrap(),
+            Takeover => {}
+            Unmount => std::fs::rename(other_directory, directory).unwrap(),
+        }
+    }
 }
 
 /// No fault lasts as long as the retries of a request, so each must succeed.

@@ -118,6 +118,20 @@ async fn map_from_a_list_without_an_old_shard_causes_no_miss() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "a map stops the search")]
+async fn search_is_decided_beside_an_old_shard_once_a_map_exists() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut hosts, uris) = start_old_shards(directory.path()).await;
+    let nodes = join_all(hosts.drain(1..).zip(&uris[1..]).map(|(host, uri)| upgrade_shard(host, uri))).await;
+    let _stale_shards = connect_shard_set(&nodes[0], uris[1..].to_vec()).await;
+    wait_for_repair(&uris[1..]).await;
+    let client = Client::connect(&Node::builder().start().await.unwrap(), &uris, &uris).await.unwrap();
+    wait_until(|| client.shard_map().active_ids().len() == 3).await;
+    let digests = Vec::from_iter(list_texts("absent").iter().map(|text| hash_text(text)));
+    tokio::time::timeout(UNDECIDED_PERIOD, client.find_blobs(&digests)).await.expect("a map stops the search").unwrap();
+}
+
+#[tokio::test]
 async fn client_that_is_upgraded_before_the_shards_serves_requests() {
     let directory = tempfile::tempdir().unwrap();
     let (hosts, uris) = start_old_shards(directory.path()).await;
