@@ -168,7 +168,7 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
     let (mut handshakes, mut must_wait) = (Vec::new(), false);
     for (key, session @ Session { link, .. }) in sessions.find_live(capability.host()) {
         let dial = session.peer.dial.as_ref().filter(|dial| dial.addresses == capability.addresses());
-        if awaits_successor(partition, session, origin, capability.addresses()) {
+        if awaits_successor(partition, (key, session), origin, capability.addresses()) {
             return Some(Selection::WaitFor(vec![key]));
         }
         match (session.peer.info(), dial, origin) {
@@ -214,7 +214,7 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
 /// That handshake may never end if the capability has other `addresses`.
 fn awaits_successor(
     partition: &Partition,
-    Session { peer, .. }: &Session,
+    (key, Session { peer, .. }): (SessionKey, &Session),
     origin: Origin,
     addresses: &[Address],
 ) -> bool {
@@ -224,11 +224,10 @@ fn awaits_successor(
         }
         (Some(_), ..) => peer.is_restarting(),
         (None, Some(Origin::Restoration(generation)), _) => {
-            partition.tables.restorations.entries.get(&generation).is_some_and(|own| own.is_planned())
-                && peer
-                    .dial
-                    .as_ref()
-                    .is_some_and(|dial| addresses.iter().all(|address| dial.addresses.contains(address)))
+            let restoration = partition.tables.restorations.entries.get(&generation);
+            let has_addresses = |dial: &Dial| addresses.iter().all(|address| dial.addresses.contains(address));
+            restoration.is_some_and(|own| own.is_planned() && own.handshake == Some(key))
+                && peer.dial.as_deref().is_some_and(has_addresses)
         }
         (None, ..) => false,
     }

@@ -11,6 +11,10 @@ fn create_uri(address: Address) -> Uri {
     Uri::new(&NodeKey::from_bytes([HOST as u8; 32]), "object", [address])
 }
 
+fn create_named_uri() -> Uri {
+    create_uri(format!("host.test:{}", create_address(HOST).port()).parse().unwrap())
+}
+
 /// Returns a cluster in which `CALLER` has no session, and sends from 127.0.0.100.
 fn create_idle_cluster() -> Cluster {
     let (mut cluster, reference) = Cluster::new(&Config::default());
@@ -25,8 +29,7 @@ fn connect_by_name(ips: &[u8]) -> (Cluster, ReferenceId) {
     let mut cluster = create_idle_cluster();
     (cluster.routes.named_ips, cluster.routes.source_ips[HOST]) = (ips.to_vec(), Some(ips[0]));
     cluster.routes.silent_ips = vec![1];
-    let uri = create_uri(format!("host.test:{}", create_address(HOST).port()).parse().unwrap());
-    let reference = cluster.endpoints[CALLER].connect(&uri);
+    let reference = cluster.endpoints[CALLER].connect(&create_named_uri());
     cluster.run_for(3 * SECOND);
     (cluster, reference)
 }
@@ -72,6 +75,24 @@ fn ignore_a_refusal_that_arrives_after_the_old_process_has_stopped() {
     assert_eq!(cluster.get_state(CALLER, reference), ReferenceState::Restoring);
     cluster.restart_host(&Config::default());
     measure_restoration(&mut cluster, reference);
+}
+
+#[test]
+fn look_up_a_successor_without_waiting_for_a_handshake_from_the_time_of_a_suspicion() {
+    let (mut cluster, reference) = connect_by_name(&[2, 3]);
+    (cluster.unreachable, cluster.routes.silent_ips) = (Some(CALLER), vec![1, 3]);
+    cluster.start_call(reference, OutgoingCall::default());
+    cluster.run_for(4 * SECOND);
+    cluster.unreachable = None;
+    cluster.hand_over();
+    cluster.publish_object(HOST);
+    cluster.isolated = Some(HOST);
+    cluster.run_for(MILLISECOND);
+    let lookup = cluster.endpoints[CALLER].connect(&create_named_uri());
+    cluster.run_for(MILLISECOND);
+    cluster.isolated = None;
+    cluster.run_for(SECOND / 2);
+    assert_eq!(cluster.get_state(CALLER, lookup), ReferenceState::Healthy);
 }
 
 #[test]
