@@ -92,8 +92,10 @@ impl NodeOptions {
         let describe_error = || format!("cannot create and lock {directory:?}");
         let lock = fs::create_dir_all(directory).and_then(|()| File::open(directory)).with_context(describe_error)?;
         let has_predecessor = self.take_over && lock.try_lock().is_err();
-        if !has_predecessor {
-            acquire_lock(&lock, LOCK_TIMEOUT).await.with_context(describe_error)?;
+        match self.take_over {
+            // Another successor may already have the node, and need this lock before it can hand that over.
+            true => lock.unlock().with_context(describe_error)?,
+            false => acquire_lock(&lock, LOCK_TIMEOUT).await.with_context(describe_error)?,
         }
         let open_directory = Directory::open(directory)?;
         let node = self.start_node(add_loader.unwrap_or(&|builder| builder), has_predecessor).await?;

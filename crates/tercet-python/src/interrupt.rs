@@ -1,8 +1,9 @@
-//! Notices SIGINT and SIGTERM for the streams of pipes. A signal to the process group also ends a pipe's producer, and
+//! Notices SIGINT and SIGTERM for the start of a node and the streams of pipes. A signal to the process group also ends a pipe's producer, and
 //! the node would send the pipe's end as that of the data before Python has run its handler.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 use std::{io, mem, ptr};
 
 use futures_util::{StreamExt, stream};
@@ -15,6 +16,7 @@ use pyo3::types::PyCFunction;
 use crate::exit::call_python;
 
 const SIGNALS: [Signal; 2] = [Signal::SIGINT, Signal::SIGTERM];
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MESSAGE: &str = "the pipe ended after SIGINT or SIGTERM, which may have stopped its producer";
 
 static INTERRUPT_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -97,6 +99,12 @@ impl InterruptWatch {
 }
 
 impl InterruptWatch {
+    pub async fn wait_for_interrupt(&self) {
+        while INTERRUPT_COUNT.load(SeqCst) == self.0 {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// Returns the bytes of `pipe`, and an error instead of its end after one of `SIGNALS`.
     pub fn guard_end(self, pipe: tercet::ByteStream) -> tercet::ByteStream {
         let errors =

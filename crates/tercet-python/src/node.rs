@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use pyo3::exceptions::PyTypeError;
+use pyo3::exceptions::{PyInterruptedError, PyTypeError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyString, PyTuple};
 use tercet::{Address, Config, ConfigError, Node, NodeBuilder, NodeId, ReferenceError, RestartReport, StartError, Uri};
@@ -20,6 +20,7 @@ use crate::blob::{BlobConfig, BlobFetch, host_blob};
 use crate::error::{Error, parse_seconds, to_value_error};
 use crate::exit::{call_python, collect_elements, extract_path, is_exiting};
 use crate::fork::ProcessLocal;
+use crate::interrupt::InterruptWatch;
 use crate::loading::{LoadQueue, parse_object_key};
 use crate::operation::{NONE, Operation};
 use crate::peer_filter::PeerSets;
@@ -273,18 +274,26 @@ impl NativeNode {
     }
 }
 
-/// Releases the GIL, since the predecessor that has locked the state directory may be in this process. Ctrl-C ends the start.
+/// Releases the GIL, since the predecessor that has locked the state directory may be in this process.
+///
+/// SIGINT or SIGTERM ends the start even if its handler raises nothing, as that of asyncio. The program would otherwise take a
+/// running node over, and then exit.
 fn wait_for_start(py: Python<'_>, builder: NodeBuilder) -> PyResult<Result<Node, StartError>> {
-    let (mut sender, mut receiver) = oneshot::channel();
+    let ((mut sender, mut receiver), watch) = (oneshot::channel(), InterruptWatch::new(py)?);
     let start = Operation::spawn(async move {
         tokio::select! {
-            result = builder.start() => drop(sender.send(result)),
+            biased;
+            () = watch.wait_for_interrupt() => {}
             () = sender.closed() => {}
+            result = builder.start() => drop(sender.send(result)),
         }
         Ok(NONE)
     });
     start?.wait(py)?;
-    Ok(receiver.try_recv().expect("the start has ended while `receiver` existed"))
+    receiver.try_recv().or_else(|_| {
+        py.check_signals()?;
+        Err(PyInterruptedError::new_err("SIGINT or SIGTERM arrived while the node waited for its state directory"))
+    })
 }
 
 /// Drops `future` when a wait for it is cancelled. A later wait then returns None.

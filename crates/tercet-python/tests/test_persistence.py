@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -115,6 +116,19 @@ async def test_cancelled_wait_for_a_successor_hands_nothing_over(tmp_path):
         assert not await node.wait_for_successor()
     async with await start as successor:
         assert successor.addresses == node.addresses
+
+
+async def test_ctrl_c_under_asyncio_ends_a_successor_before_the_handover(tmp_path, fixed_address):
+    key = tercet.NodeKey.load_or_generate(tmp_path / "host.key")
+    async with tercet.Node(fixed_address, key=key, state_directory=tmp_path / "tercet") as node:
+        command = [sys.executable, Path(__file__).with_name("persistent_host.py"), tmp_path, fixed_address, "async"]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as successor:
+            try:
+                assert await node.wait_for_successor()
+                successor.send_signal(signal.SIGINT)
+                assert successor.communicate(timeout=20)[1].endswith("KeyboardInterrupt\n")
+            finally:
+                successor.kill()
 
 
 async def test_revocation_and_eviction_survive_a_restart(process, store):

@@ -62,6 +62,7 @@ async fn upgrades_and_rollbacks_keep_references_and_revokers() -> Result<()> {
             let (recipient, (revocable, revoker)) = (Node::builder().start().await?, log.revocable());
             let gift: LogRef = recipient.redeem(revocable.issue_certificate(recipient.id()).await?);
             gift.read().await?;
+            let certificate = log.issue_certificate(recipient.id()).await?;
             if is_killed {
                 host.child.kill().await?;
             }
@@ -70,6 +71,8 @@ async fn upgrades_and_rollbacks_keep_references_and_revokers() -> Result<()> {
                 .await
                 .with_context(|| format!("is_current = {is_current}, is_killed = {is_killed}"))?;
             read_after_restart(&gift).await?;
+            let result = recipient.redeem::<LogRef>(certificate).ready().await;
+            ensure!(result.is_err() == is_killed, "the unredeemed gift gave {result:?}, with is_killed = {is_killed}");
             revoker.revoke().await?;
             ensure!(gift.read().await.is_err(), "the revoked gift works");
         }
@@ -95,6 +98,40 @@ async fn each_release_reads_the_log_of_the_other() -> Result<()> {
         read_after_restart(&kept).await?;
         let reason = RejectReason::BrokenReference(ReferenceError::Session(SessionError::Evicted));
         assert_eq!(read_after_restart(&evicted).await, Err(CallError::NotExecuted(reason)));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release; run scripts/check-upgrade"]
+async fn neither_release_restores_a_gift_that_the_other_has_revoked() -> Result<()> {
+    for (is_writer_current, is_killed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (directory, address) = (memory_directory::create_memory_directory("state"), address::allocate_address());
+        let mut writer = Host::start(is_writer_current, directory.path(), address).await?;
+        let ((_giver, log), key) = (writer.connect_holder().await?, tercet::NodeKey::generate());
+        let (revocable, revoker) = log.revocable();
+        let certificate = revocable.issue_certificate(key.id()).await?;
+        let ((pause_sender, pause), (resume_sender, resumption)) =
+            (tokio::sync::oneshot::channel(), std::sync::mpsc::channel());
+        let run_holder = async move {
+            let gift: LogRef = Node::builder().key(key).start().await?.redeem(certificate);
+            gift.read().await?;
+            _ = pause_sender.send(());
+            // This blocks the node's only thread, so it keeps its token.
+            let () = resumption.recv()?;
+            anyhow::Ok(read_after_restart(&gift).await)
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let holder = tokio::task::spawn_blocking(move || runtime.block_on(run_holder));
+        pause.await?;
+        revoker.revoke().await?;
+        if is_killed {
+            writer.child.kill().await?;
+        }
+        let _host = Host::start(!is_writer_current, directory.path(), address).await?;
+        read_after_restart(&log).await?;
+        resume_sender.send(())?;
+        assert_eq!(holder.await??, Err(CallError::NotExecuted(RejectReason::BrokenReference(ReferenceError::Revoked))));
     }
     Ok(())
 }

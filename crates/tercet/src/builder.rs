@@ -1,20 +1,19 @@
 //! Starts a node.
 
 use std::net::SocketAddr;
-use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
 use futures_util::future::OptionFuture;
-use tercet_proto::{Endpoint, Introduction, MAX_NAME_BYTES, PeerFilter, Time};
+use tercet_proto::{Endpoint, Introduction, MAX_NAME_BYTES, PeerFilter, StateDecoder, Time};
 use tokio::net::ToSocketAddrs;
 
 use crate::driver::platform::{Platform, Sockets, adopt_sockets, list_interface_ips};
 use crate::driver::{Executor, Supervisor};
 use crate::own_thread::OwnThread;
-use crate::persistence::handover::{Handover, Successor};
+use crate::persistence::handover::{Handover, Successor, read_local_address};
 use crate::persistence::{ObjectLoader, Persistence};
 use crate::shared::{Settings, Shared};
 use crate::telemetry::{Telemetry, spawn_metrics_task};
@@ -220,19 +219,17 @@ impl NodeBuilder {
     pub async fn start(self) -> Result<Node, StartError> {
         self.validate()?;
         let mut runtime = Executor::new(self.platform.clone());
-        // A predecessor closes its sockets or hands them over before it releases the directory.
-        let (persistence, mut handover) = self.open_state_directory(&mut runtime).await?;
-        let start_time = if handover.is_some() { runtime.now() } else { Time::ZERO };
         // The application needs descriptors too.
         let max_connections = self.config.max_connections.min(runtime.platform.descriptor_limit() / 4 * 3);
-        let descriptors = handover.as_mut().map(|handover| std::mem::take(&mut handover.descriptors));
-        let sockets = self.open_sockets(&runtime, max_connections, persistence.as_deref(), descriptors).await?;
+        let max_partitions = (max_connections / MIN_CONNECTIONS_PER_PARTITION).clamp(1, self.config.max_partitions);
+        let partition_count = if self.listen_address.is_some() { runtime.thread_count.min(max_partitions) } else { 1 };
+        // A predecessor closes its sockets or hands them over before it releases the directory.
+        let (persistence, mut handover) = self.open_state_directory(&mut runtime, partition_count).await?;
+        let start_time = if handover.is_some() { runtime.now() } else { Time::ZERO };
+        let (sockets, addresses) =
+            self.open_sockets(&runtime, partition_count, persistence.as_deref(), &mut handover).await?;
         let local_address = sockets.local_address;
-        let Self { key, advertised_addresses, config, name, interceptors, metrics_interval, peer_filter, .. } = self;
-        let addresses = match local_address {
-            Some(local_address) => select_addresses(advertised_addresses, local_address)?,
-            None => Vec::new(),
-        };
+        let Self { key, config, name, interceptors, metrics_interval, peer_filter, .. } = self;
         let key = key.unwrap_or_else(NodeKey::generate);
         let id = key.id();
         let partition_count = sockets.datagram_sockets.len();
@@ -303,6 +300,7 @@ impl NodeBuilder {
     async fn open_state_directory(
         &self,
         runtime: &mut Executor,
+        partition_count: usize,
     ) -> Result<(Option<Arc<Persistence>>, Option<Handover>), StartError> {
         let Some((path, key)) = self.state_directory.as_ref().zip(self.key.as_ref()) else { return Ok((None, None)) };
         let Self { listen_address, ref config, .. } = *self;
@@ -312,41 +310,71 @@ impl NodeBuilder {
             let entropy = runtime.platform.create_entropy();
             Endpoint::new_partitioned(key.clone(), addresses, config.clone(), entropy, Time::ZERO, 1)?;
         }
-        let successor = Successor { runtime, path, key, listen_address, config };
+        let successor = Successor {
+            runtime,
+            path,
+            key,
+            listen_address,
+            config,
+            partition_count,
+            decoder: StateDecoder::new(config),
+            handover: None,
+        };
         match Persistence::open(successor, self.object_loader.clone()).await {
             Ok((persistence, handover)) => Ok((Some(Arc::new(persistence)), handover)),
             Err(cause) => Err(StartError::StateDirectory { path: path.clone(), cause }),
         }
     }
 
-    /// Uses a predecessor's `descriptors`, or else binds sockets.
+    /// Uses the sockets of `handover`, or else binds some. Also returns the addresses to advertise.
     async fn open_sockets(
         &self,
         runtime: &Executor,
-        max_connections: usize,
+        partition_count: usize,
         persistence: Option<&Persistence>,
-        descriptors: Option<Vec<OwnedFd>>,
-    ) -> Result<Sockets, StartError> {
-        let max_partitions = (max_connections / MIN_CONNECTIONS_PER_PARTITION).clamp(1, self.config.max_partitions);
-        let (partition_count, platform) = (runtime.thread_count.min(max_partitions), &runtime.platform);
-        let deadline = runtime.now() + BIND_TIMEOUT;
-        let mut result = match descriptors.filter(|descriptors| !descriptors.is_empty()) {
-            Some(descriptors) => adopt_sockets(descriptors, partition_count, &self.config),
-            None => loop {
-                match platform.bind(self.listen_address, partition_count, &self.config) {
-                    Err(error) if error.kind() == io::ErrorKind::AddrInUse && runtime.now() < deadline => {}
-                    result => break result,
+        handover: &mut Option<Handover>,
+    ) -> Result<(Sockets, Vec<Address>), StartError> {
+        let mut descriptors = handover.as_mut().map_or(Vec::new(), |own| std::mem::take(&mut own.descriptors));
+        let address = read_local_address(&descriptors).or(self.listen_address);
+        loop {
+            let mut result = match descriptors.is_empty() {
+                true => bind_sockets(runtime, address, partition_count, &self.config).await,
+                false => adopt_sockets(std::mem::take(&mut descriptors), partition_count, &self.config),
+            };
+            if let Some(persistence) = persistence {
+                result = result.and_then(|sockets| persistence.register_sockets(sockets));
+            }
+            let describe_address = || address.map_or("an ephemeral UDP port".into(), |address| address.to_string());
+            let result = result.map_err(|cause| StartError::Bind { address: describe_address(), cause });
+            let add_addresses = |sockets: Sockets| {
+                let addresses =
+                    sockets.local_address.map(|own| select_addresses(self.advertised_addresses.clone(), own));
+                Ok((sockets, addresses.transpose()?.unwrap_or_default()))
+            };
+            match result.and_then(add_addresses) {
+                Ok(opened) => return Ok(opened),
+                Err(error) => {
+                    persistence.inspect(|persistence| persistence.release_sockets());
+                    Handover::wait_for_retry(handover.as_ref(), error).await?
                 }
-                tokio::time::sleep(BIND_RETRY_DELAY).await;
-            },
-        };
-        if let Some(persistence) = persistence {
-            result = result.and_then(|sockets| persistence.register_sockets(sockets));
+            }
         }
-        result.map_err(|cause| {
-            let address = self.listen_address.map_or("an ephemeral UDP port".into(), |address| address.to_string());
-            StartError::Bind { address, cause }
-        })
+    }
+}
+
+async fn bind_sockets(
+    runtime: &Executor,
+    address: Option<SocketAddr>,
+    partition_count: usize,
+    config: &Config,
+) -> io::Result<Sockets> {
+    let deadline = runtime.now() + BIND_TIMEOUT;
+    loop {
+        match runtime.platform.bind(address, partition_count, config) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && runtime.now() < deadline => {}
+            result => return result,
+        }
+        tokio::time::sleep(BIND_RETRY_DELAY).await;
     }
 }
 

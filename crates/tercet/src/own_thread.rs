@@ -36,10 +36,19 @@ impl OwnThread {
     }
 }
 
-fn run_node(runtime: Runtime, builder: NodeBuilder, sender: oneshot::Sender<Result<Node, StartError>>) {
-    let node = match runtime.block_on(builder.start()) {
-        Ok(node) => node,
-        Err(error) => return drop(sender.send(Err(error))),
+fn run_node(runtime: Runtime, builder: NodeBuilder, mut sender: oneshot::Sender<Result<Node, StartError>>) {
+    // A start that nobody awaits must not take a running node over.
+    let start = async {
+        tokio::select! {
+            biased;
+            () = sender.closed() => None,
+            result = builder.start() => Some(result),
+        }
+    };
+    let node = match runtime.block_on(start) {
+        Some(Ok(node)) => node,
+        Some(Err(error)) => return drop(sender.send(Err(error))),
+        None => return,
     };
     let (supervisor, ended) = (node.supervisor().clone(), CancellationToken::new());
     _ = supervisor.own_thread.set(OwnThread { runtime_id: runtime.handle().id(), ended: ended.clone() });

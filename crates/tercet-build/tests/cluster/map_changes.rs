@@ -268,6 +268,20 @@ async fn scheduler_that_fails_to_read_a_list_does_not_take_over() {
     client.execute_job(&create_job("true", Vec::new(), &[])).await.unwrap();
 }
 
+/// `first` stands for a successor that has the node, but not yet the lock of its predecessor's directory.
+#[tokio::test]
+async fn second_successor_leaves_the_directory_to_the_first() {
+    let directory = tempfile::tempdir().unwrap();
+    let key = tercet::NodeKey::load_or_generate(directory.path().join("node.key")).unwrap();
+    let builder = Node::builder().key(key).listen(([127, 0, 0, 1], 0).into());
+    let first = builder.state_directory(directory.path().join("tercet-state")).start().await.unwrap();
+    let mut command = create_command("shard");
+    command.arg(directory.path()).args(["--take-over", "--listen", &first.addresses()[0].to_string()]);
+    let _second = command.kill_on_drop(true).spawn().unwrap();
+    first.wait_for_successor().await;
+    fs::File::open(directory.path()).unwrap().try_lock().unwrap();
+}
+
 #[tokio::test]
 async fn scheduler_restarts_while_the_directory_of_a_shard_is_away() {
     let Fixture { client, cluster, directory } = &mut Fixture::start_shards(3).await;

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use super::ids::CallName;
+use crate::io::SessionKey;
 use crate::timers::{PROBE_INTERVAL, TIMER_GRANULARITY};
-use crate::{StreamId, Time};
+use crate::{CallId, StreamId, Time};
 
 /// The progress of an endpoint's shutdown. It only advances.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,13 +25,22 @@ pub(super) struct Restart {
     pub stage: Option<Box<RestartStage>>,
     /// Counts the suspensions, so that no answer to a cancelled one counts for the next.
     pub attempt_count: u64,
+    /// A drain waits this long for the certificates of a predecessor, whose ended sessions cannot report them.
+    pub inherited_expiry: Time,
 }
 
 pub(super) enum RestartStage {
-    /// It serves normally, and waits for the streams that were open at the start.
-    Preparing(Vec<StreamId>),
+    /// It serves normally, and waits for this work.
+    Preparing(Vec<AwaitedWork>),
     Suspending(Suspension),
     Stopped,
+}
+
+pub(super) enum AwaitedWork {
+    /// This call of a peer, and those before it on its reference.
+    IncomingCalls(SessionKey, CallName),
+    OutgoingCall(CallId),
+    Stream(StreamId),
 }
 
 #[derive(Clone, Copy)]

@@ -67,8 +67,8 @@ pub use self::ids::{CallId, LocalObjectId, MethodName, ReferenceId, Refusal, Req
 pub use self::lifecycle::Phase;
 pub use self::partition::RestartProgress;
 pub use self::persistence::{
-    FilePosition, HandoverError, HandoverRecord, ObjectKey, ObjectKeyError, StateFile, StateFileError, StateWrite,
-    StoredState, set_file_identity,
+    FilePosition, HandoverError, HandoverRecord, ObjectKey, ObjectKeyError, StateDecoder, StateFile, StateFileError,
+    StateWrite, StoredState, set_file_identity,
 };
 pub use self::prerequisite::Prerequisite;
 pub use self::revocation_watch::{RevocationScope, RevocationWatch};

@@ -4,7 +4,7 @@ import asyncio
 import os
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import partial
 from typing import Any, Self
@@ -21,6 +21,20 @@ from tercet._thread_pool import ThreadPool
 _DEFAULT_THREAD_COUNT = 64
 # How long calls in progress may delay the end of a `with` statement after Ctrl-C.
 _INTERRUPTED_SHUTDOWN_TIMEOUT = timedelta(milliseconds=300)
+
+
+@contextmanager
+def _convert_interruption() -> Iterator[None]:
+    """Lets `asyncio.run` raise `KeyboardInterrupt`, if its handler of Ctrl-C has cancelled the current task."""
+    try:
+        yield
+    except InterruptedError:
+        task = None
+        with suppress(RuntimeError):
+            task = asyncio.current_task()
+        if task and task.cancelling():
+            raise asyncio.CancelledError from None
+        raise
 
 
 class Node:
@@ -65,18 +79,19 @@ class Node:
             self._executor = ThreadPool(_DEFAULT_THREAD_COUNT, replaces_stalled_threads=True)
         else:
             self._executor = ThreadPool(max_handler_threads)
-        self._node = NativeNode(
-            listen,
-            advertise,
-            key,
-            config,
-            name,
-            allowed_peers,
-            trusted_givers,
-            blob_config,
-            state_directory,
-            loader is not None,
-        )
+        with _convert_interruption():
+            self._node = NativeNode(
+                listen,
+                advertise,
+                key,
+                config,
+                name,
+                allowed_peers,
+                trusted_givers,
+                blob_config,
+                state_directory,
+                loader is not None,
+            )
         self._dispatcher: Dispatcher | None = None
         self._dispatcher_lock = threading.Lock()
         if loader:

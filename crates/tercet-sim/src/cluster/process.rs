@@ -143,7 +143,12 @@ impl Platform for Process {
         Ok(())
     }
 
-    fn take_handover(&self, directory: &Path) -> Option<(Vec<u8>, Vec<OwnedFd>)> {
+    /// The other nodes suspend their holders as for a waiting successor.
+    fn may_discard_handover(&self) -> bool {
+        self.node % 3 == 2
+    }
+
+    fn take_handover(&self, directory: &Path, _: Option<SocketAddr>) -> Option<(Vec<u8>, Vec<OwnedFd>)> {
         let bytes = self.network.lock().take_handover(self.node, directory)?;
         *self.restart_step.lock() = Some(RestartStep::Inheriting);
         self.record_observation(Observation::Counter("planned restarts: records taken".to_owned(), 1));

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::{join, join_all, join3, select};
+use futures_util::future::{Either, join, join_all, join3, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tercet_proto::{Endpoint, Phase, log_line};
 use tokio::sync::{Notify, Semaphore, SetOnce};
@@ -92,8 +92,14 @@ impl Supervisor {
         let supervisor = scopeguard::guard(supervisor, |supervisor| supervisor.stop_partitions());
         shared.runtime.spawn(async move {
             // A partition ends early only if its driver panics.
-            let mut restart = None;
-            select(pin!(supervisor.wait_for_shutdown(&mut restart)), tasks.next()).await;
+            let mut restart = match select(pin!(supervisor.wait_for_shutdown()), tasks.next()).await {
+                Either::Left((restart, _)) => restart,
+                Either::Right(_) => None,
+            };
+            // The partitions end while the record is still being sent.
+            if let Some(restart) = &mut restart {
+                _ = supervisor.report.set(restart.hand_over(&supervisor).await);
+            }
             supervisor.close_endpoints(false);
             while tasks.next().await.is_some() {}
             if let Some(acceptor) = acceptor {
@@ -108,6 +114,15 @@ impl Supervisor {
 
     pub(crate) fn update_partitions(&self, mut change: impl FnMut(&mut State)) {
         self.partitions.iter().for_each(|shared| shared.update(&mut change));
+    }
+
+    /// Applies one change to all endpoints, so that no packet finds it in only some of them.
+    pub(crate) fn update_endpoints<T>(&self, change: impl FnOnce(&mut [&mut Endpoint]) -> T) -> T {
+        let mut guards = Vec::from_iter(self.partitions.iter().map(|shared| shared.lock_and_set_time().0));
+        let output = change(&mut Vec::from_iter(guards.iter_mut().map(|state| &mut state.endpoint)));
+        drop(guards);
+        self.update_partitions(|_| {});
+        output
     }
 
     pub(crate) fn collect_statistics(&self) -> Statistics {
@@ -169,15 +184,14 @@ impl Supervisor {
         self.progressed.notify_waiters();
     }
 
-    /// Waits for the start of a shutdown or a restart, and then for the work in progress.
-    async fn wait_for_shutdown(&self, restart: &mut Option<Restart>) {
+    /// Waits for the start of a restart, or for that of a shutdown and its work in progress.
+    async fn wait_for_shutdown(&self) -> Option<Restart> {
         let deadline = *self.shutdown_deadline.wait().await;
-        *restart = self.partitions[0].settings.persistence.as_ref().and_then(|persistence| persistence.take_restart());
-        let report = match restart {
-            Some(restart) => restart.hand_over(self).await,
-            None => self.finish_work(deadline).await,
-        };
-        _ = self.report.set(report);
+        let restart = self.partitions[0].settings.persistence.as_ref().and_then(|own| own.take_restart());
+        if restart.is_none() {
+            _ = self.report.set(self.finish_work(deadline).await);
+        }
+        restart
     }
 
     async fn finish_work(&self, deadline: Instant) -> ShutdownReport {
@@ -205,12 +219,14 @@ impl Supervisor {
     }
 
     fn close_endpoints(&self, is_stopped: bool) {
-        self.update_partitions(|state| {
-            state.is_stopped = is_stopped;
-            if state.endpoint.phase() != Phase::Closed {
-                state.endpoint.close();
-            }
+        // A holder of a closed partition looks for the successor at once, and an open one would refuse it.
+        self.update_endpoints(|endpoints| {
+            endpoints
+                .iter_mut()
+                .filter(|endpoint| endpoint.phase() != Phase::Closed)
+                .for_each(|endpoint| endpoint.close())
         });
+        self.update_partitions(|state| state.is_stopped = is_stopped);
         self.report_progress();
     }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use tercet_proto::{StoredState, log_line};
+use tercet_proto::{StateDecoder, StoredState, log_line};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -171,22 +171,15 @@ impl Persistence {
         mut successor: Successor<'_>,
         loader: Option<ObjectLoader>,
     ) -> io::Result<(Self, Option<Handover>)> {
-        let (files, handover) = successor.lock_directory().await?;
-        let Successor { ref mut runtime, path, key, config, .. } = successor;
-        handover.iter().for_each(|handover| handover.continue_clock(runtime));
-        let (file, entropy) = (files.read().await?, runtime.platform.create_entropy());
-        let state = StoredState::open(file.as_ref(), key, config, entropy)
-            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-        log_task::advance_wall_clock(runtime, &state);
-        if let Some(boot_id) = runtime.platform.read_boot_id() {
-            state.set_boot_clock(runtime.now(), &boot_id, runtime.platform.read_system_time());
-        }
+        let (files, state, has_written) = loop {
+            match Self::load_state(&mut successor).await {
+                Ok(loaded) => break loaded,
+                Err(error) => Handover::wait_for_retry(successor.handover.as_ref(), error).await?,
+            }
+        };
+        let Successor { path, config, handover, .. } = successor;
         let log_status = watch::Sender::<LogStatus>::default();
-        if !handover.as_ref().is_some_and(|handover| handover.continue_generation(&state)) {
-            let write = state.poll_write(runtime.now()).expect("a start replaces the file");
-            files.replace(write.bytes, write.position).await?;
-            log_status.send_modify(|status| status.has_written = true);
-        }
+        log_status.send_modify(|status| status.has_written = has_written);
         let directory_released = CancellationToken::new();
         let directory = Arc::new(LockedDirectory { files, _released: directory_released.clone().drop_guard() });
         let persistence = Self {
@@ -207,6 +200,30 @@ impl Persistence {
         Ok((persistence, handover))
     }
 
+    /// Also returns whether it has written the file.
+    async fn load_state(successor: &mut Successor<'_>) -> io::Result<(Box<dyn StateDirectory>, StoredState, bool)> {
+        let files = successor.lock_directory().await?;
+        let (file, entropy) = (files.read().await?, successor.runtime.platform.create_entropy());
+        let decoder = std::mem::replace(&mut successor.decoder, StateDecoder::new(successor.config));
+        let state = StoredState::open_with_decoder(decoder, file.as_ref(), successor.key, successor.config, entropy)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        drop(file);
+        // A start that has failed so far leaves a stored handover to the next one.
+        successor.handover = successor.handover.take().or_else(|| successor.take_stored_handover());
+        let Successor { runtime, handover, .. } = successor;
+        handover.iter().for_each(|handover| handover.continue_clock(runtime));
+        log_task::advance_wall_clock(runtime, &state);
+        if let Some(boot_id) = runtime.platform.read_boot_id() {
+            state.set_boot_clock(runtime.now(), &boot_id, runtime.platform.read_system_time());
+        }
+        let must_write = !handover.as_ref().is_some_and(|handover| handover.continue_generation(&state));
+        if must_write {
+            let write = state.poll_write(runtime.now()).expect("a start replaces the file");
+            files.replace(write.bytes, write.position).await?;
+        }
+        Ok((files, state, must_write))
+    }
+
     /// Keeps duplicates of `sockets` for a successor, and returns the sockets that the drivers must use.
     pub fn register_sockets(&self, sockets: Sockets) -> io::Result<Sockets> {
         if let Some(listener) = sockets.listener.as_ref().and_then(|listener| listener.get_descriptor()) {
@@ -217,6 +234,11 @@ impl Persistence {
             *self.successors.descriptors.lock() = duplicates;
         }
         Ok(self.input_gate.wrap_sockets(sockets))
+    }
+
+    /// Closes the duplicates of [`Self::register_sockets`].
+    pub fn release_sockets(&self) {
+        self.successors.descriptors.lock().clear();
     }
 
     /// Starts the tasks that end after [`Self::close`], and returns that of the log.
@@ -237,7 +259,7 @@ impl Persistence {
 
     /// Ends the waits for loads, and lets the log's task end after its last write.
     pub fn close(&self) {
-        self.successors.descriptors.lock().clear();
+        self.release_sockets();
         drop(self.take_restart());
         let resources = self.resources.lock().take();
         if let Some(resources) = resources.as_ref().filter(|_| self.has_listener.load(Relaxed)) {

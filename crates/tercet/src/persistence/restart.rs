@@ -8,15 +8,15 @@ use tercet_proto::{Endpoint, Phase, RestartProgress, log_line};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Persistence;
-use super::handover::{Channel, Inheritance, Message, encode_message};
+use super::handover::{Channel, Inheritance, Message, STALL_TIMEOUT, encode_message};
 use crate::driver::Supervisor;
 use crate::shared::Shared;
 use crate::{Node, ShutdownReport};
 
 /// The longest wait for holders to stop transmitting, and for their calls to end.
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(1);
-/// The longest wait for a successor to serve, once this node has stopped. It may need this process to exit first.
-const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest wait for interrupted handlers to release the directory. Otherwise a successor needs this process to exit.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The result of [`Node::shutdown_for_restart`]. The pause in which the node serves no call is the sum of the durations.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -58,7 +58,7 @@ impl Node {
     /// Stops the node so that its next process can continue it, without a failed call to a
     /// [persistent object](Self::host_persistent).
     ///
-    /// The node serves normally while it waits, for up to `grace_period`, for the streams that are open now. Then holders
+    /// The node serves normally while it waits, for up to `grace_period`, for the calls under way and then for open streams. Then holders
     /// withhold their calls, and the node finishes those that have arrived. Remaining streams fail, and their references
     /// survive. The sockets and unredeemed gifts pass to a process that waits in [`start`](crate::NodeBuilder::start), or else
     /// to systemd's descriptor store. Without either, the port closes.
@@ -72,7 +72,7 @@ impl Node {
         let _preparation = self.prepare_restart(persistence);
         tokio::select! {
             biased;
-            () = self.wait_for_streams(grace_period) => {}
+            () = self.wait_for_work(grace_period) => {}
             _ = async { (persistence.successors.accept_successor().await, std::future::pending::<()>().await) } => {}
         }
         self.commit_restart(persistence, false).await;
@@ -103,7 +103,7 @@ impl Node {
             tokio::select! {
                 biased;
                 () = successors.wait_for_disconnection() => continue,
-                () = self.wait_for_streams(grace_period) => {}
+                () = self.wait_for_work(grace_period) => {}
             }
             if self.commit_restart(persistence, true).await {
                 break;
@@ -138,10 +138,14 @@ impl Node {
         })
     }
 
-    async fn wait_for_streams(&self, grace_period: Duration) {
+    async fn wait_for_work(&self, grace_period: Duration) {
         let (supervisor, runtime) = (self.supervisor(), &self.shared().runtime);
-        let streams = supervisor.wait_for_partitions(|endpoint| !endpoint.has_initial_streams());
-        let wait = timeout_at(runtime.to_instant(runtime.now() + grace_period), streams);
+        let work = async {
+            supervisor.wait_for_partitions(|endpoint| !endpoint.has_awaited_work()).await;
+            supervisor.update_partitions(|state| state.endpoint.await_open_streams());
+            supervisor.wait_for_partitions(|endpoint| !endpoint.has_awaited_work()).await;
+        };
+        let wait = timeout_at(runtime.to_instant(runtime.now() + grace_period), work);
         supervisor.shutdown_interrupted.run_until_cancelled(wait).await;
     }
 
@@ -155,7 +159,9 @@ impl Node {
         if needs_successor && !has_successor {
             return false;
         }
-        let (start, has_record) = (Instant::now(), has_successor || persistence.can_store_handover(self.shared()));
+        let (start, shared) = (Instant::now(), self.shared());
+        let has_record =
+            has_successor || persistence.can_store_handover(shared) && !shared.runtime.platform.may_discard_handover();
         supervisor.update_partitions(|state| state.endpoint.suspend_holders(has_record));
         let suspension = timeout(SUSPENSION_TIMEOUT, supervisor.wait_for_partitions(Endpoint::is_suspended));
         supervisor.shutdown_interrupted.run_until_cancelled(suspension).await;
@@ -196,25 +202,23 @@ impl Restart {
         let platform = &shared.runtime.platform;
         let has_recipient = self.successor.is_some() || persistence.can_store_handover(shared);
         persistence.input_gate.close();
-        let (record, progress, outgoing_call_count) = {
-            let mut guards = Vec::from_iter(supervisor.partitions.iter().map(|shared| shared.lock_and_set_time().0));
-            let mut endpoints = Vec::from_iter(guards.iter_mut().map(|state| &mut state.endpoint));
+        let (record, progress, outgoing_call_count) = supervisor.update_endpoints(|endpoints| {
             let progress: RestartProgress = endpoints.iter().map(|endpoint| endpoint.get_restart_progress()).sum();
             let outgoing_call_count = endpoints.iter().map(|endpoint| endpoint.statistics().outgoing_call_count).sum();
             let is_open = endpoints.iter().all(|endpoint| endpoint.phase() != Phase::Closed);
-            let record = is_open.then(|| Endpoint::stop_for_restart(&mut endpoints, platform.read_system_time()));
+            let record = is_open.then(|| Endpoint::stop_for_restart(endpoints, platform.read_system_time()));
             (record, progress, outgoing_call_count)
-        };
-        supervisor.update_partitions(|_| {});
-
+        });
         let descriptors = std::mem::take(&mut *persistence.successors.descriptors.lock());
         if let Some(record) = record.filter(|_| has_recipient) {
             let is_durable = persistence.log_status.borrow().has_written;
             let message = Message::Handover(Inheritance::new(&record, is_durable));
             let result = match &mut self.successor {
-                Some(successor) => timeout(SUCCESSOR_TIMEOUT, successor.send(&message, &descriptors))
-                    .await
-                    .unwrap_or_else(|elapsed| Err(elapsed.into())),
+                Some(successor) => {
+                    let send = successor.send_with_descriptors(&message, &descriptors);
+                    let result = supervisor.shutdown_interrupted.run_until_cancelled(send).await;
+                    result.unwrap_or_else(|| Err(std::io::ErrorKind::Interrupted.into()))
+                }
                 None => encode_message(&message)
                     .and_then(|bytes| platform.store_handover(&persistence.path, &bytes, &descriptors)),
             };
@@ -237,18 +241,17 @@ impl Restart {
         let (released, mut successor) = (self.persistence.directory_released.clone(), self.successor.take());
         let has_successor = successor.is_some();
         let wait_for_start = async {
-            released.cancelled().await;
+            timeout(RELEASE_TIMEOUT, released.cancelled()).await.ok()?;
             self.report.stop_duration = self.finish_step();
             let successor = successor.as_mut()?;
             // The successor may have obtained the lock by polling, and closed its end.
-            _ = successor.send(&Message::Released, &[]).await;
-            successor.expect(&Message::Started).await.ok()?;
+            _ = successor.send(&Message::Released).await;
+            timeout(STALL_TIMEOUT, successor.expect(&Message::Started)).await.ok()?.ok()?;
             self.report.start_duration = self.finish_step();
             Some(())
         };
-        let result =
-            supervisor.shutdown_interrupted.run_until_cancelled(timeout(SUCCESSOR_TIMEOUT, wait_for_start)).await;
-        self.report.is_handed_over &= !has_successor || result == Some(Ok(Some(())));
+        let result = supervisor.shutdown_interrupted.run_until_cancelled(wait_for_start).await;
+        self.report.is_handed_over &= !has_successor || result == Some(Some(()));
         let RestartReport { is_handed_over, suspension_duration, stop_duration, start_duration, .. } = self.report;
         supervisor.partitions[0].write_log(|| {
             log_line!(

@@ -126,15 +126,31 @@ impl Store for FileStore {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "the other tests start it as a process"]
 async fn run_host() {
+    serve_directory().await
+}
+
+/// Like [`run_host`], with only 16 free descriptors.
+#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
+#[ignore = "the other tests start it as a process"]
+async fn run_host_with_eight_threads() {
+    if std::env::var_os(DIRECTORY_VARIABLE).is_some() {
+        let mut files = Vec::from_iter(std::iter::from_fn(|| std::fs::File::open("/dev/null").ok()));
+        files.truncate(files.len() - 16);
+        serve_directory().await
+    }
+}
+
+async fn serve_directory() {
     let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE).map(PathBuf::from) else { return };
     let store = FileStore(directory.clone());
     let grace_period = std::fs::read_to_string(directory.join("grace_period_ms")).ok();
     let builder = Node::builder()
         .key(NodeKey::load_or_generate(directory.join("key")).unwrap())
         .listen(std::fs::read_to_string(directory.join("address")).unwrap().parse().unwrap())
-        .config(Config::load(directory.join("config.toml")).unwrap())
-        .state_directory(directory.join("tercet"))
-        .object_loader(move |node, key| {
+        .config(Config::load(directory.join("config.toml")).unwrap());
+    let is_stateless = directory.join("is_stateless").exists();
+    let persistent_builder =
+        builder.clone().state_directory(directory.join("tercet")).object_loader(move |node, key| {
             let path = directory.join(u64::from_be_bytes(key.as_bytes().try_into().unwrap()).to_string());
             async move {
                 LOAD_COUNT.fetch_add(1, Relaxed);
@@ -144,7 +160,7 @@ async fn run_host() {
                 }
             }
         });
-    let node = match builder.start().await {
+    let node = match if is_stateless { builder } else { persistent_builder }.start().await {
         Ok(node) => node,
         Err(error) => return eprintln!("{error}"),
     };

@@ -24,3 +24,4 @@ mod restart_replays;
 mod restoration;
 mod revocation;
 mod systemd;
+mod takeover;

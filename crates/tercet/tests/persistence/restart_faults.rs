@@ -143,6 +143,14 @@ async fn second_successor_leaves_the_lock_to_a_paused_one_that_has_the_record() 
 }
 
 #[tokio::test]
+async fn report_the_handover_to_a_slow_successor() {
+    let mut host = Host::start_restartable("", Duration::ZERO).await;
+    let successor = interrupt_takeover(&host, FIRST_COMMITTED_STEP + 1, true, Signal::STOP).await;
+    let report = read_line(&mut host.adopt_process(successor).await.unwrap()).await;
+    assert!(report.contains("is_handed_over: true"), "{report}");
+}
+
+#[tokio::test]
 async fn kill_the_predecessor_at_each_step() {
     run_every_step(false, Signal::KILL).await;
 }

@@ -15,6 +15,8 @@ struct Manager {
     socket: UnixDatagram,
     stored: Vec<(String, OwnedFd)>,
     capacity: usize,
+    /// It runs before each process.
+    script: &'static str,
 }
 
 impl Manager {
@@ -23,7 +25,7 @@ impl Manager {
         let directory = tempfile::tempdir().unwrap();
         let socket = UnixDatagram::bind(directory.path().join("notify")).unwrap();
         socket.set_nonblocking(true).unwrap();
-        let mut manager = Self { directory, socket, stored: Vec::new(), capacity };
+        let mut manager = Self { directory, socket, stored: Vec::new(), capacity, script: "" };
         let mut host = Host::start_restartable("", Duration::ZERO).await;
         host.kill().await;
         host.adopt_process(manager.spawn_process(&host)).await;
@@ -49,7 +51,7 @@ impl Manager {
 
     /// Passes the descriptors in reverse order, as some versions of systemd do.
     fn spawn_process(&self, host: &Host) -> tokio::process::Child {
-        let mut command = host.create_command("export LISTEN_PID=$$ SYSTEMD_EXEC_PID=$$");
+        let mut command = host.create_command(&format!("export LISTEN_PID=$$ SYSTEMD_EXEC_PID=$$\n{}", self.script));
         let names = Vec::from_iter(self.stored.iter().rev().map(|(name, _)| name.as_str()));
         command.env("NOTIFY_SOCKET", self.directory.path().join("notify")).env("FDSTORE", self.capacity.to_string());
         command.env("LISTEN_FDS", names.len().to_string()).env("LISTEN_FDNAMES", names.join(":"));
@@ -128,4 +130,35 @@ async fn process_with_another_address_binds_its_own_sockets() {
     host.uri = Uri::new(&NodeKey::load(host.get_path("key")).unwrap(), "store", [address.into()]);
     manager.resume_host(&mut host).await;
     host.open_counter(1).await;
+}
+
+#[tokio::test]
+async fn process_with_another_spelling_of_the_path_takes_the_stored_handover() {
+    let (mut manager, mut host) = Manager::start_host(4).await;
+    let ((_giver, counter), recipient) = (host.open_counter(1).await, start_node().await);
+    let certificate = counter.issue_certificate(recipient.id()).await.unwrap();
+    manager.stop_host(&mut host).await;
+    manager.script = "TERCET_TEST_HOST_DIRECTORY=$TERCET_TEST_HOST_DIRECTORY/.";
+    manager.resume_host(&mut host).await;
+    assert_eq!(recipient.redeem::<CounterRef>(certificate).get().await, Ok(0));
+}
+
+#[tokio::test]
+async fn process_without_a_state_directory_releases_the_stored_port() {
+    let (mut manager, mut host) = Manager::start_host(4).await;
+    manager.stop_host(&mut host).await;
+    std::fs::write(host.get_path("is_stateless"), "").unwrap();
+    manager.resume_host(&mut host).await;
+    assert_eq!(host.connect(&start_node().await).await.count_loads().await, Ok(0));
+}
+
+#[tokio::test]
+async fn stop_waits_for_an_unredeemed_gift_since_the_store_may_be_discarded() {
+    let (mut manager, mut host) = Manager::start_host(4).await;
+    let (_giver, counter) = host.open_counter(1).await;
+    counter.issue_certificate(NodeKey::generate().id()).await.unwrap();
+    let start = std::time::Instant::now();
+    manager.stop_host(&mut host).await;
+    // The timeout of the suspension ends the wait.
+    assert!(start.elapsed() >= Duration::from_secs(1), "elapsed={:?}", start.elapsed());
 }

@@ -529,7 +529,9 @@ impl Endpoint {
     /// Counts the working references that other nodes have obtained through certificates. During a drain, each giver
     /// whose certificates may still be redeemed counts as one more.
     pub fn remote_reference_count(&self) -> usize {
-        self.0.sessions.total_load.gift_count as usize
+        let Tables { phase, now, restart, .. } = &self.0.tables;
+        let awaits_inheritance = *phase != Phase::Running && *now < restart.inherited_expiry;
+        self.0.sessions.total_load.gift_count as usize + usize::from(awaits_inheritance)
     }
 
     /// Like [`Endpoint::start_drain`], and also refuses further calls and redemptions from peers.

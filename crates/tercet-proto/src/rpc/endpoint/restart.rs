@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use super::Endpoint;
 use crate::io::SessionKey;
+use crate::rpc::holder::HolderTimer;
 use crate::rpc::holder::operations::restorations;
-use crate::rpc::lifecycle::{RestartStage, Suspension};
+use crate::rpc::lifecycle::{AwaitedWork, RestartStage, Suspension};
 use crate::rpc::node::Target;
 use crate::rpc::persistence::Origin;
+use crate::time::Timer;
 use crate::*;
 
 /// How long lookups wait for a successor to publish a name of its predecessor.
@@ -15,26 +17,36 @@ const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Planned restarts. A node with several partitions calls these on each, except where they say otherwise.
 impl Endpoint {
-    /// Starts a restart. The node serves as before, and tells only the holders of earlier releases, as in a drain.
+    /// Starts a restart. The node serves as before, and tells only the holders of earlier releases, as in a drain. It awaits
+    /// the incoming and outgoing calls that are under way.
     pub fn prepare_restart(&mut self) {
         if self.0.tables.restart.is_started() {
             return;
         }
-        let streams = self.0.iterate_remote_sessions().flat_map(|session| session.streams.iter().map(|(id, _)| id));
-        self.0.tables.restart.stage = Some(Box::new(RestartStage::Preparing(streams.collect())));
+        self.0.tables.restart.stage = Some(Box::new(RestartStage::Preparing(self.0.list_unfinished_calls())));
         for key in self.0.sessions.list_keys() {
             self.0
                 .with_session(key, |session| session.context.is_draining_for_restart().then(|| session.start_drain()));
         }
     }
 
-    /// Whether a stream that was open at [`Endpoint::prepare_restart`] is still open.
-    pub fn has_initial_streams(&self) -> bool {
-        let Some(RestartStage::Preparing(streams)) = self.0.tables.restart.stage.as_deref() else { return false };
-        streams.iter().any(|&id| self.0.tables.streams.find_session(id).is_some())
+    /// Makes a restart that is being prepared await the streams that are open now, such as the results of its awaited calls.
+    pub fn await_open_streams(&mut self) {
+        let streams = self.0.iterate_remote_sessions().flat_map(|session| session.streams.iter());
+        let streams = streams.map(|(id, _)| AwaitedWork::Stream(id)).collect();
+        if let Some(RestartStage::Preparing(work)) = self.0.tables.restart.stage.as_deref_mut() {
+            *work = streams;
+        }
     }
 
-    /// Asks the holders to withhold their calls for the successor, and defers first messages. Unless a successor will get
+    /// Whether a call of [`Endpoint::prepare_restart`], or a stream of [`Endpoint::await_open_streams`], is under way.
+    pub fn has_awaited_work(&self) -> bool {
+        let Some(RestartStage::Preparing(work)) = self.0.tables.restart.stage.as_deref() else { return false };
+        // The last entries tend to end last.
+        work.iter().rev().any(|work| self.0.is_under_way(work))
+    }
+
+    /// Asks the holders to withhold their calls for the successor, and defers first messages. Unless a successor is sure to get
     /// the record, givers send placeholders, and their earlier certificates are still redeemed.
     pub fn suspend_holders(&mut self, has_record: bool) {
         self.prepare_restart();
@@ -70,6 +82,7 @@ impl Endpoint {
         !self.0.is_pending()
             && self.0.transport.responder.queued_count() == 0
             && self.0.iterate_remote_sessions().all(|session| self.0.measure_restart(session).is_suspended())
+            && self.0.list_undelivered_calls().next().is_none()
             && self.0.count_unopened_references() == 0
     }
 
@@ -77,6 +90,7 @@ impl Endpoint {
     pub fn get_restart_progress(&self) -> RestartProgress {
         RestartProgress {
             unopened_reference_count: self.0.count_unopened_references(),
+            undelivered_call_count: self.0.list_undelivered_calls().count(),
             handshake_count: self.0.transport.responder.queued_count(),
             ..self.0.iterate_remote_sessions().map(|session| self.0.measure_restart(session)).sum()
         }
@@ -106,6 +120,7 @@ impl Endpoint {
         let clock = partitions.iter().map(|endpoint| endpoint.0.tables.now).fold(Time::ZERO, Time::max);
         let mut issuers = node.inheritance.take_issuers(clock);
         for Self(partition) in partitions.iter_mut() {
+            partition.release_remote_references();
             for key in partition.sessions.list_keys() {
                 let entry =
                     partition.with_session(key, |session| session.exports.create_issuer_entry(&session.context));
@@ -140,6 +155,11 @@ impl Endpoint {
             return Err(HandoverError::LaterRelease);
         } else if tables.now < record.clock {
             return Err(HandoverError::ClockBehind);
+        }
+        if record.issuers.iter().any(|issuer| !issuer.exports.is_empty()) {
+            tables.restart.inherited_expiry = record.clock + tables.config.certificate_ttl;
+            // This wakes a drain.
+            tables.holder_timers.arm(&mut Timer::default(), HolderTimer::Inheritance, tables.restart.inherited_expiry);
         }
         tables.node.inheritance.insert_issuers(record.issuers);
         restorations::purge_inheritance(tables);

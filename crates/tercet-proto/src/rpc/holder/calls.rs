@@ -9,6 +9,7 @@ use super::call::{Call, Delivery, Outcome};
 use super::call_entries::SpareLists;
 use super::execution_bound::ExecutionBound;
 use super::timer::HolderTimer;
+use crate::io::SessionKey;
 use crate::rpc::ids::Position;
 use crate::rpc::tables::{Outbox, Task};
 use crate::time::TimerSet;
@@ -50,6 +51,29 @@ pub(super) struct UnreadError {
 impl Calls {
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Call> {
         self.entries.values()
+    }
+
+    pub fn list_undrained(&self) -> impl Iterator<Item = CallId> {
+        self.entries.keys().filter(|&id| self.is_undrained(id))
+    }
+
+    /// Whether the call lacks an outcome or must still run.
+    pub fn is_undrained(&self, id: CallId) -> bool {
+        self.entries.get(id).is_some_and(|call| call.is_pending() || call.delays_drain)
+    }
+
+    /// Lists the calls to other nodes that must run, but that the end of their session would discard. `precedes_gift` tells
+    /// whether a gift of a reference waits for its unsent calls.
+    pub fn list_undelivered(&self, precedes_gift: impl Fn(ReferenceId) -> bool) -> impl Iterator<Item = CallId> {
+        let is_undelivered = move |&(id, call): &(CallId, &Call)| {
+            let is_incomplete =
+                || call.is_unsent() || call.lacks_accept() || self.list_channels(id).any(|(_, is_payload)| is_payload);
+            call.peer != SessionKey::LOOPBACK
+                && (call.delays_drain
+                    || call.terms.is_detached() && call.is_listed() && is_incomplete()
+                    || call.is_unsent() && precedes_gift(call.reference))
+        };
+        self.entries.iter().filter(is_undelivered).map(|(id, _)| id)
     }
 
     /// Whether no call lacks an outcome or must still run.

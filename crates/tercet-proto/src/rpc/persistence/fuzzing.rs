@@ -30,9 +30,7 @@ pub fn open_state(mut records: &[u8], suffix: &[u8], claims: &[u8]) {
     file.clone_from(&rewritten);
     set_file_identity(&mut file, &[]);
     let contents =
-        Contents::decode_file(&StateFile { marker, ..StateFile::new(&file, &[]) }, config.max_logged_revocations)
-            .ok()
-            .flatten();
+        super::StateDecoder::new(&config).finish(&StateFile { marker, ..StateFile::new(&file, &[]) }).ok().flatten();
     let contents = contents.expect("the file is valid");
     assert_eq!(Contents { generation: contents.generation - 1, ..contents }.encode_file().0, rewritten);
 }

@@ -23,7 +23,7 @@ pub use self::handover::{HandoverError, HandoverRecord};
 pub use self::key::{ObjectKey, ObjectKeyError};
 use self::log::{Entry, Stamp, WallTime};
 use self::state_file::{Contents, FileEnd, Record};
-pub use self::state_file::{FilePosition, StateFile, StateFileError, set_file_identity};
+pub use self::state_file::{FilePosition, StateDecoder, StateFile, StateFileError, set_file_identity};
 use self::token::StateKeys;
 pub(super) use self::token::{CredentialClaims, MAX_TOKEN_BYTES, TokenClaims, TokenClasses, TokenPeriod};
 use super::lock::lock;
@@ -89,10 +89,21 @@ impl StoredState {
         file: Option<&StateFile>,
         key: &NodeKey,
         config: &Config,
+        entropy: Entropy,
+    ) -> Result<Self, StateFileError> {
+        Self::open_with_decoder(StateDecoder::new(config), file, key, config, entropy)
+    }
+
+    /// Like [`Self::open`], but skips the part of `file` that `decoder` has read.
+    pub fn open_with_decoder(
+        decoder: StateDecoder,
+        file: Option<&StateFile>,
+        key: &NodeKey,
+        config: &Config,
         mut entropy: Entropy,
     ) -> Result<Self, StateFileError> {
         let max_entry_count = config.max_logged_revocations;
-        let decoded = file.map(|file| Contents::decode_file(file, max_entry_count)).transpose()?;
+        let decoded = file.map(|file| decoder.finish(file)).transpose()?;
         if let Some(None) = decoded {
             log_line!(
                 WARN,
@@ -105,11 +116,6 @@ impl StoredState {
         let keys = StateKeys::new(key, contents.state_id);
         let log = Mutex::new(Log { contents, ..Log::default() });
         Ok(Self { keys, token_lifetime: config.restore_token_lifetime, max_entry_count, log })
-    }
-
-    /// Returns the error that [`Self::open`] would return for these bytes.
-    pub fn check_file(file: &[u8]) -> Result<(), StateFileError> {
-        Contents::decode_file(&StateFile::new(file, &[]), usize::MAX).map(drop)
     }
 
     /// Uses the generation that the file has reserved, if the process of `record` has written it, and returns whether it did.

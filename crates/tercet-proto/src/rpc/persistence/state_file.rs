@@ -4,10 +4,10 @@
 //! The header's committed length rises once a block is durable, which tells an interrupted append from damage.
 
 use super::log::{Entry, EntryTable, RevocationTable, Stamp, WallTime};
-use crate::NodeId;
 use crate::crypto::{self, TAG_BYTES, Tag};
 use crate::rpc::rights::RevokerName;
 use crate::wire::{Wire, define_wire_enum};
+use crate::{Config, NodeId};
 
 const FORMAT_NAME: &str = "tercet-state";
 const FORMAT_VERSION: &str = "1";
@@ -114,39 +114,71 @@ pub(super) struct Contents {
     pub latest_stamp: Stamp,
 }
 
-impl Contents {
-    /// Ignores an invalid block beyond the committed length, which no process has confirmed. Returns `None` for a copy,
-    /// and for a file that lacks what its marker has recorded.
-    pub fn decode_file(file: &StateFile, max_entry_count: usize) -> Result<Option<Self>, StateFileError> {
-        let StateFile { bytes: file, marker, identity } = file;
-        let mut input = &file[..];
+/// Decodes a file that still grows, so that a successor needs to decode only the last blocks while no process serves.
+pub struct StateDecoder {
+    max_entry_count: usize,
+    contents: Contents,
+    /// That of the blocks in `contents`.
+    end: FileEnd,
+}
+
+impl StateDecoder {
+    /// Returns a decoder that has read nothing.
+    pub fn new(config: &Config) -> Self {
+        Self::with_limit(config.max_logged_revocations)
+    }
+
+    pub(super) fn with_limit(max_entry_count: usize) -> Self {
+        Self { max_entry_count, contents: Contents::default(), end: FileEnd::default() }
+    }
+
+    /// Decodes the blocks that `file` has gained, or all if it was replaced. Ignores an invalid block beyond the committed
+    /// length, which no process has confirmed.
+    pub fn update(&mut self, file: &[u8]) -> Result<(), StateFileError> {
+        let mut input = file;
         let committed_length = split_header(&mut input)?;
         let offset = file.len() - input.len();
         let stored_identity = input.split_off(..IDENTITY_BYTES).ok_or(StateFileError::Damaged { offset })?;
         if compute_checksum(&Tag::default(), &stored_identity[..TAG_BYTES]) != stored_identity[TAG_BYTES..] {
             return Err(StateFileError::Damaged { offset });
         }
-        let (mut contents, mut checksum) = (Self::default(), Tag::default());
+        // A block's checksum covers all earlier blocks. An error leaves the decoder empty.
+        let mut decoded = std::mem::replace(self, Self::with_limit(self.max_entry_count));
+        match file.split_at_checked(decoded.end.length) {
+            Some((known, rest)) if known.ends_with(&decoded.end.checksum) => input = rest,
+            _ => decoded = Self::with_limit(self.max_entry_count),
+        }
         loop {
-            let offset = file.len() - input.len();
+            let (offset, mut checksum) = (file.len() - input.len(), decoded.end.checksum);
             let Some(mut records) = split_block(&mut input, &mut checksum) else {
+                *self = decoded;
                 return if committed_length <= offset as u64 {
-                    let is_original = match marker.is_empty() {
-                        true => stored_identity == encode_identity(identity),
-                        false => contents.get_position(contents.generation).has_reached_marker(marker, identity),
-                    };
-                    Ok(is_original.then_some(contents))
+                    Ok(())
                 } else {
                     Err(StateFileError::Damaged { offset })
                 };
             };
             while !records.is_empty() {
                 let record = Record::decode(&mut records).map_err(|_| StateFileError::Damaged { offset })?;
-                contents.apply_record(&record, max_entry_count);
+                decoded.contents.apply_record(&record, self.max_entry_count);
             }
+            (decoded.end.length, decoded.end.checksum) = (file.len() - input.len(), checksum);
         }
     }
 
+    /// Returns `None` for a copy, and for a file that lacks what its marker has recorded.
+    pub(super) fn finish(mut self, file: &StateFile) -> Result<Option<Contents>, StateFileError> {
+        let StateFile { bytes, marker, identity } = file;
+        self.update(bytes)?;
+        let is_original = match marker.is_empty() {
+            true => bytes[encode_header(0).len()..].starts_with(&encode_identity(identity)),
+            false => self.contents.get_position(self.contents.generation).has_reached_marker(marker, identity),
+        };
+        Ok(is_original.then_some(self.contents))
+    }
+}
+
+impl Contents {
     pub fn apply_record(&mut self, record: &Record, max_entry_count: usize) {
         self.latest_stamp = self.latest_stamp.max(record.get_stamp());
         match *record {

@@ -341,7 +341,7 @@ fn refuse_a_file_that_is_behind_its_marker() {
     write.apply_to(&mut host.file);
     let is_accepted = |bytes: &[u8], identity: &[u8]| {
         let file = StateFile { marker: write.position.encode_marker(b"marker"), ..StateFile::new(bytes, identity) };
-        Contents::decode_file(&file, 1).unwrap().is_some()
+        StateDecoder::with_limit(1).finish(&file).unwrap().is_some()
     };
     files.push([&files[1], &write.bytes[..write.bytes.len() - 1]].concat());
     assert!(!files.iter().any(|file| is_accepted(file, b"marker")) && !is_accepted(&host.file, b"copy"));
@@ -349,4 +349,23 @@ fn refuse_a_file_that_is_behind_its_marker() {
     for file in [&host.file, &host.restart(START).file, &host.restart(START + 9 * HOUR).file] {
         assert!(is_accepted(file, b"marker"));
     }
+}
+
+#[test]
+fn decoder_continues_a_grown_file_and_restarts_with_a_replaced_one() {
+    let (mut host, mut decoder) = (Host::create(), StateDecoder::new(&Config::default()));
+    host.revoke(1);
+    decoder.update(&host.file).unwrap();
+    // Only a decoder that skips the known blocks overlooks this change.
+    let index = host.file.len() - size_of::<crate::crypto::Tag>() - 1;
+    host.file[index] ^= 1;
+    host.revoke(2);
+    assert!(StateDecoder::new(&Config::default()).update(&host.file).is_err());
+    assert_eq!(decoder.finish(&StateFile::new(&host.file, b"identity")).unwrap().unwrap().count_entries(), 2);
+
+    host.file[index] ^= 1;
+    let (mut decoder, mut other) = (StateDecoder::new(&Config::default()), Host::create());
+    decoder.update(&host.file).unwrap();
+    (3..8).for_each(|number| other.revoke(number));
+    assert_eq!(decoder.finish(&StateFile::new(&other.file, b"identity")).unwrap().unwrap().count_entries(), 5);
 }

@@ -659,13 +659,68 @@ fn report_no_broken_reference_for_a_large_result_that_a_restart_interrupts() {
 
 /// K236.
 #[test]
-fn leave_the_references_of_a_restarting_holder_to_expire() {
-    let (mut cluster, _) = create_cluster();
-    Endpoint::stop_for_restart(&mut [&mut cluster.endpoints[CALLER]], Duration::ZERO);
-    let delay = cluster.run_until(|network| network.endpoints[HOST].statistics().retained_session_count == 1);
-    assert!(delay <= MILLISECOND);
+fn release_the_references_of_a_restarting_holder_but_keep_its_certificates() {
+    for has_gift in [false, true] {
+        let (mut cluster, reference) = create_cluster();
+        let certificate = has_gift.then(|| cluster.sign_gift(&reference.into()));
+        Endpoint::stop_for_restart(&mut [&mut cluster.endpoints[CALLER]], Duration::ZERO);
+        cluster.run_for(MILLISECOND);
+        assert_eq!(cluster.endpoints[HOST].statistics().retained_session_count, usize::from(has_gift));
+        assert!(certificate.is_none_or(|certificate| cluster.redeem_certificate(&certificate).is_ok()));
+    }
+}
+
+#[test]
+fn suspension_waits_until_the_detached_calls_of_the_node_are_delivered() {
+    let (mut cluster, reference) = Cluster::new(&Config { max_buffered_bytes_per_peer: 1 << 20, ..Config::default() });
+    // These exceed the reference's credit.
+    for index in 0..100 {
+        let call = cluster.start_call(reference, create_call(vec![index; 4000]));
+        cluster.endpoints[CALLER].call(call).detach();
+    }
+    cluster.endpoints[CALLER].suspend_holders(true);
+    cluster.run_for(SECOND / 10);
+    assert!(!cluster.endpoints[CALLER].is_suspended());
+    assert_eq!(cluster.list_payloads(), Vec::from_iter(0..100));
+    assert!(cluster.endpoints[CALLER].is_suspended());
+}
+
+#[test]
+fn preparation_awaits_only_the_earlier_calls() {
+    let (mut cluster, reference) = create_cluster();
+    cluster.start_call(reference, OutgoingCall::default());
+    let request = cluster.take_request(HOST).unwrap();
+    let has_work = |cluster: &Cluster| [CALLER, HOST].map(|index| cluster.endpoints[index].has_awaited_work());
+    [CALLER, HOST].into_iter().for_each(|index| cluster.endpoints[index].prepare_restart());
+    cluster.start_call(reference, OutgoingCall::default());
+    cluster.run_for(MILLISECOND);
+    assert_eq!(has_work(&cluster), [true; 2]);
+    cluster.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+    cluster.run_for(MILLISECOND);
+    assert_eq!(has_work(&cluster), [false; 2]);
+}
+
+#[test]
+fn drain_of_a_successor_waits_for_inherited_certificates() {
+    let (mut cluster, reference) = create_cluster();
+    cluster.sign_gift(&reference.into());
+    cluster.hand_over();
+    cluster.endpoints[HOST].start_drain();
+    cluster.run_for(2 * SECOND);
+    cluster.finish_loads();
+    assert_eq!(cluster.endpoints[HOST].remote_reference_count(), 1);
     cluster.run_for(Config::default().certificate_ttl);
-    assert_eq!(cluster.endpoints[HOST].statistics().retained_session_count, 0);
+    assert_eq!(cluster.endpoints[HOST].remote_reference_count(), 0);
+}
+
+#[test]
+fn record_has_the_certificates_that_a_suspension_has_awaited_in_vain() {
+    let (mut cluster, reference) = create_cluster();
+    let certificate = cluster.sign_gift(&reference.into());
+    cluster.suspend_holders(false);
+    let record = cluster.stop_host();
+    cluster.start_successor(&record).unwrap();
+    assert!(cluster.redeem_certificate(&certificate).is_ok());
 }
 
 #[test]

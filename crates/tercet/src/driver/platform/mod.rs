@@ -80,13 +80,19 @@ pub trait Platform: Debug + Send + Sync {
         false
     }
 
+    /// Whether the supervisor may discard a stored handover, as systemd does at a stop, which a process cannot tell from a restart.
+    fn may_discard_handover(&self) -> bool {
+        true
+    }
+
     /// Leaves `bytes` and `sockets` to the next process with that state directory. The port stays open meanwhile.
     fn store_handover(&self, _directory: &Path, _bytes: &[u8], _sockets: &[OwnedFd]) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }
 
-    /// Returns what [`store_handover`](Self::store_handover) has left, at most once. The node has locked the directory.
-    fn take_handover(&self, _directory: &Path) -> Option<(Vec<u8>, Vec<OwnedFd>)> {
+    /// Returns what [`store_handover`](Self::store_handover) has left for that directory or else at that address, at most once.
+    /// The node has locked the directory.
+    fn take_handover(&self, _directory: &Path, _address: Option<SocketAddr>) -> Option<(Vec<u8>, Vec<OwnedFd>)> {
         None
     }
 

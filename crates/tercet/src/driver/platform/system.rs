@@ -52,6 +52,8 @@ impl System {
 impl Platform for System {
     fn bind(&self, address: Option<SocketAddr>, socket_count: usize, config: &Config) -> io::Result<Sockets> {
         let Some(address) = address else { return bind_client(config) };
+        #[cfg(target_os = "linux")]
+        super::systemd::release_address(address);
         let retry_count = if address.port() == 0 { MAX_BIND_ATTEMPTS - 1 } else { 0 };
         for _ in 0..retry_count {
             match bind_listener(address, socket_count, config) {
@@ -104,8 +106,12 @@ impl Platform for System {
     }
 
     #[cfg(target_os = "linux")]
-    fn take_handover(&self, directory: &std::path::Path) -> Option<(Vec<u8>, Vec<OwnedFd>)> {
-        super::systemd::take_handover(directory)
+    fn take_handover(
+        &self,
+        directory: &std::path::Path,
+        address: Option<SocketAddr>,
+    ) -> Option<(Vec<u8>, Vec<OwnedFd>)> {
+        super::systemd::take_handover(directory, address)
     }
 
     /// Adds suspends of the machine to the runtime's clock, so that certificates and deadlines expire during them.

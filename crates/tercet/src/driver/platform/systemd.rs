@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, FromRawFd, OwnedFd};
 use std::path::Path;
 use std::sync::LazyLock;
@@ -20,7 +21,9 @@ const NAME_PREFIX: &str = "tercet-";
 /// The descriptors that systemd has passed to this process, and no node has taken.
 #[expect(unsafe_code)]
 static INHERITED: LazyLock<Mutex<Vec<(OwnedFd, String)>>> = LazyLock::new(|| {
-    let descriptors = sd_notify::listen_fds_with_names().into_iter().flatten();
+    // `sd_notify` sets close-on-exec on the application's descriptors too.
+    let has_own = std::env::var("LISTEN_FDNAMES").is_ok_and(|names| names.contains(NAME_PREFIX));
+    let descriptors = has_own.then(sd_notify::listen_fds_with_names).and_then(Result::ok).into_iter().flatten();
     let own_descriptors = descriptors.filter(|(_, name)| name.starts_with(NAME_PREFIX));
     // SAFETY: `sd_notify` has checked that each is open. Its name reserves it for this code, which runs once.
     Mutex::new(own_descriptors.map(|(number, name)| (unsafe { OwnedFd::from_raw_fd(number) }, name)).collect())
@@ -35,6 +38,10 @@ pub(super) fn read_store_capacity() -> usize {
 }
 
 pub(super) fn store_handover(directory: &Path, bytes: &[u8], sockets: &[OwnedFd]) -> io::Result<()> {
+    // What no node of this process has claimed would take the store's capacity for ever.
+    while let Some(name) = find_name(|_| true) {
+        take_descriptors(&name);
+    }
     let mut header = vec![u8::try_from(sockets.len()).map_err(io::Error::other)?];
     for socket in sockets {
         header.extend(fstat(socket)?.st_ino.to_be_bytes());
@@ -48,17 +55,43 @@ pub(super) fn store_handover(directory: &Path, bytes: &[u8], sockets: &[OwnedFd]
     sd_notify::notify_with_fds(&state, &descriptors)
 }
 
-/// Empties the store, so that a crash of this process closes the port.
-pub(super) fn take_handover(directory: &Path) -> Option<(Vec<u8>, Vec<OwnedFd>)> {
-    let name = format_name(directory);
-    let entries = Vec::from_iter(INHERITED.lock().extract_if(.., |(_, own)| *own == name));
-    if read_store_capacity() > 0 {
-        _ = sd_notify::notify(&[NotifyState::FdStoreRemove, NotifyState::FdName(&name)]);
+/// Empties the store, so that a crash of this process closes the port. A path can have several spellings, so `address` also
+/// identifies a handover; the record itself tells whether it is that of this directory.
+pub(super) fn take_handover(directory: &Path, address: Option<SocketAddr>) -> Option<(Vec<u8>, Vec<OwnedFd>)> {
+    let mut descriptors = take_descriptors(&format_name(directory));
+    if descriptors.is_empty() {
+        descriptors = take_descriptors(&find_name_at(address?)?);
     }
-    let descriptors = entries.into_iter().map(|(descriptor, _)| descriptor);
+    let descriptors = descriptors.into_iter();
     let (sockets, mut files): (_, Vec<_>) = descriptors.partition(|own| SockRef::from(own).r#type().is_ok());
     let result = read_handover(files.pop()?.into(), sockets);
     result.inspect_err(|error| log_line!(WARN, %error, "cannot use the contents of systemd's descriptor store")).ok()
+}
+
+/// Closes the stored sockets that would keep a node from binding `address`. Systemd closes its own copies shortly afterwards.
+pub(super) fn release_address(address: SocketAddr) {
+    while let Some(name) = find_name_at(address) {
+        take_descriptors(&name);
+    }
+}
+
+fn find_name_at(address: SocketAddr) -> Option<String> {
+    let overlaps = |own: SocketAddr| {
+        let ips = [own, address].map(|address| address.ip().to_canonical());
+        own.port() == address.port() && (ips[0] == ips[1] || ips.iter().any(|ip| ip.is_unspecified()))
+    };
+    find_name(|own| SockRef::from(own).local_addr().ok().and_then(|own| own.as_socket()).is_some_and(overlaps))
+}
+
+fn find_name(condition: impl Fn(&OwnedFd) -> bool) -> Option<String> {
+    INHERITED.lock().iter().find(|(descriptor, _)| condition(descriptor)).map(|(_, name)| name.clone())
+}
+
+fn take_descriptors(name: &str) -> Vec<OwnedFd> {
+    if read_store_capacity() > 0 {
+        _ = sd_notify::notify(&[NotifyState::FdStoreRemove, NotifyState::FdName(name)]);
+    }
+    INHERITED.lock().extract_if(.., |(_, own)| own == name).map(|(descriptor, _)| descriptor).collect()
 }
 
 fn read_handover(mut file: File, mut sockets: Vec<OwnedFd>) -> io::Result<(Vec<u8>, Vec<OwnedFd>)> {

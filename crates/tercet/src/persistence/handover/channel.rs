@@ -7,14 +7,16 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags, recvmsg, sendmsg,
 };
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncWriteExt, Interest};
+use tokio::io::Interest;
 use tokio::net::{UnixListener, UnixStream};
+use tokio::time::timeout;
 
 use super::Inheritance;
 use crate::NodeId;
@@ -26,6 +28,8 @@ const MAX_DESCRIPTORS: usize = 65;
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(MAX_DESCRIPTORS));
 const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_READ_BYTES: usize = 256 * 1024;
+/// The longest wait for a process to read more of a message, or to start once it can.
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 #[cfg(target_os = "linux")]
 const FLAGS: (SendFlags, RecvFlags) = (SendFlags::NOSIGNAL, RecvFlags::CMSG_CLOEXEC);
 #[cfg(not(target_os = "linux"))]
@@ -89,20 +93,29 @@ impl Channel {
         Ok(Self { stream, input: Vec::new(), descriptors: Vec::new() })
     }
 
-    pub async fn send(&mut self, message: &Message, descriptors: &[OwnedFd]) -> io::Result<()> {
-        let mut bytes = encode_message(message)?;
-        bytes.splice(..0, u32::try_from(bytes.len()).map_err(io::Error::other)?.to_be_bytes());
-        let descriptors = Vec::from_iter(descriptors.iter().map(AsFd::as_fd));
-        let send_start = || {
-            let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
-            let mut control = SendAncillaryBuffer::new(&mut space);
-            if !descriptors.is_empty() && !control.push(SendAncillaryMessage::ScmRights(&descriptors)) {
-                return Err(io::ErrorKind::InvalidInput.into());
-            }
-            Ok(sendmsg(&self.stream, &[IoSlice::new(&bytes)], &mut control, FLAGS.0)?)
-        };
-        let sent_length = self.stream.async_io(Interest::WRITABLE, send_start).await?;
-        self.stream.write_all(&bytes[sent_length..]).await
+    pub async fn send(&mut self, message: &Message) -> io::Result<()> {
+        self.send_with_descriptors(message, &[]).await
+    }
+
+    pub async fn send_with_descriptors(&mut self, message: &Message, descriptors: &[OwnedFd]) -> io::Result<()> {
+        let bytes = encode_message(message)?;
+        let length = u32::try_from(bytes.len()).map_err(io::Error::other)?.to_be_bytes();
+        let mut descriptors = Vec::from_iter(descriptors.iter().map(AsFd::as_fd));
+        let mut unsent = &mut [IoSlice::new(&length), IoSlice::new(&bytes)][..];
+        while !unsent.is_empty() {
+            let write = || {
+                let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
+                let mut control = SendAncillaryBuffer::new(&mut space);
+                if !descriptors.is_empty() && !control.push(SendAncillaryMessage::ScmRights(&descriptors)) {
+                    return Err(io::ErrorKind::InvalidInput.into());
+                }
+                Ok(sendmsg(&self.stream, unsent, &mut control, FLAGS.0)?)
+            };
+            let sent_length = timeout(STALL_TIMEOUT, self.stream.async_io(Interest::WRITABLE, write)).await??;
+            IoSlice::advance_slices(&mut unsent, sent_length);
+            descriptors.clear();
+        }
+        Ok(())
     }
 
     /// This is cancel safe.

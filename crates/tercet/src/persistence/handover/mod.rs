@@ -5,19 +5,26 @@ mod predecessor;
 mod reservation;
 mod successor;
 
+use std::fmt::Display;
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use socket2::SockRef;
 use tercet_proto::{Endpoint, HandoverError, HandoverRecord, StoredState, log_line};
 
 #[cfg(feature = "fuzzing")]
 pub(crate) use self::channel::decode_message;
 pub(crate) use self::channel::encode_message;
-pub(super) use self::channel::{Channel, Message, bind_listener, remove_listener};
+pub(super) use self::channel::{Channel, Message, STALL_TIMEOUT, bind_listener, remove_listener};
 pub(super) use self::predecessor::Successors;
+use self::reservation::Reservation;
 pub(crate) use self::successor::Successor;
 use crate::driver::Executor;
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a successor has received.
 pub(crate) struct Handover {
@@ -27,6 +34,9 @@ pub(crate) struct Handover {
     pub descriptors: Vec<OwnedFd>,
     /// Present while the predecessor waits for [`Message::Started`].
     channel: Option<Channel>,
+    reservation: Option<Reservation>,
+    /// The predecessor has stopped for this very process, which no supervisor need restart.
+    is_takeover: bool,
 }
 
 /// What a predecessor leaves beside its sockets. A later release must read it.
@@ -45,12 +55,20 @@ impl Inheritance {
 
 impl Handover {
     /// The predecessor is still closing its sessions meanwhile.
-    fn new(
-        Inheritance { record, is_durable }: Inheritance,
-        descriptors: Vec<OwnedFd>,
-        channel: Option<Channel>,
-    ) -> Self {
-        Self { is_durable, record: Some(HandoverRecord::from_bytes(&record)), descriptors, channel }
+    fn new(Inheritance { record, is_durable }: Inheritance, descriptors: Vec<OwnedFd>) -> Self {
+        let record = Some(HandoverRecord::from_bytes(&record));
+        Self { is_durable, record, descriptors, channel: None, reservation: None, is_takeover: false }
+    }
+
+    /// Returns the `error` of a step of the start, unless a takeover has made this the only process that can serve. It then
+    /// waits until the step should be repeated.
+    pub async fn wait_for_retry<E: Display>(handover: Option<&Self>, error: E) -> Result<(), E> {
+        if !handover.is_some_and(|handover| handover.is_takeover) {
+            return Err(error);
+        }
+        log_line!(ERROR, %error, "cannot start after the takeover; no process serves until a further attempt succeeds");
+        tokio::time::sleep(RETRY_INTERVAL).await;
+        Ok(())
     }
 
     /// Returns whether the node can start without a write.
@@ -74,8 +92,14 @@ impl Handover {
     }
 
     pub async fn report_start(self) {
+        drop(self.reservation);
         if let Some(mut channel) = self.channel {
-            _ = channel.send(&Message::Started, &[]).await;
+            _ = channel.send(&Message::Started).await;
         }
     }
+}
+
+/// Returns the address of the sockets of a handover.
+pub(crate) fn read_local_address(descriptors: &[OwnedFd]) -> Option<SocketAddr> {
+    SockRef::from(descriptors.first()?).local_addr().ok()?.as_socket()
 }

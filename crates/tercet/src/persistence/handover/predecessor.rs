@@ -129,7 +129,7 @@ impl Successors {
                 result = channel.receive() => return result.and(Err(create_order_error())),
                 () = status.wait_for(|&status| status == SuccessorStatus::Accepted).map(drop), if !is_accepted => {
                     is_accepted = true;
-                    channel.send(&Message::Accepted, &[]).await?;
+                    channel.send(&Message::Accepted).await?;
                 }
                 Some(claim) = claims.recv() => {
                     request_ready(&mut channel, &Message::Probe, PROBE_TIMEOUT).await?;
@@ -147,7 +147,7 @@ impl Successors {
 }
 
 async fn request_ready(channel: &mut Channel, request: &Message, duration: Duration) -> io::Result<()> {
-    channel.send(request, &[]).await?;
+    channel.send(request).await?;
     let result = timeout(duration, channel.expect(&Message::Ready)).await;
     result.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, format!("it has not answered within {duration:?}")))?
 }

@@ -1,18 +1,17 @@
 //! Obtains the lock of a state directory, and asks a running owner for the node.
 
 use std::io::{self, Write};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::time::Duration;
 
-use socket2::SockRef;
-use tercet_proto::{StoredState, log_line};
+use tercet_proto::{StateDecoder, log_line};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::Handover;
 use super::channel::{Channel, Message, create_order_error, decode_message};
 use super::reservation::Reservation;
+use super::{Handover, read_local_address};
 use crate::driver::Executor;
 use crate::platform::{StateDirectory, read_state_file};
 use crate::{Config, NodeId, NodeKey};
@@ -28,13 +27,19 @@ pub(crate) struct Successor<'a> {
     pub key: &'a NodeKey,
     pub listen_address: Option<SocketAddr>,
     pub config: &'a Config,
+    pub partition_count: usize,
+    /// It reads most of the log while the predecessor serves.
+    pub decoder: StateDecoder,
+    pub handover: Option<Handover>,
 }
 
 /// Why a request for the node has ended without a handover.
 enum RequestFailure {
     /// The owner may still release the lock, or accept another request.
     Interrupted(io::Error),
-    /// The same, but another request would fail too.
+    /// The owner does not listen, as after its stop.
+    Unreachable(io::Error),
+    /// The owner may still release the lock, but another request would fail too.
     Mismatch(String),
     /// This process could not start.
     Fatal(io::Error),
@@ -47,47 +52,40 @@ impl From<io::Error> for RequestFailure {
 }
 
 impl Successor<'_> {
-    /// Also waits for a predecessor that is shutting down, which can take longer than its timeout.
-    pub async fn lock_directory(&self) -> io::Result<(Box<dyn StateDirectory>, Option<Handover>)> {
+    /// Also waits for a predecessor that is shutting down, which can take longer than its timeout. Once an owner has stopped
+    /// for this process, no timeout applies.
+    pub async fn lock_directory(&mut self) -> io::Result<Box<dyn StateDirectory>> {
         let lock_timeout = 2 * self.config.shutdown_timeout;
         let mut deadline = self.runtime.now() + lock_timeout;
-        let (mut handover, mut cause, mut may_ask) = (None, String::new(), !self.runtime.is_simulated);
-        let mut _reservation = None;
-        loop {
-            let must_yield = handover.is_none() && !self.runtime.is_simulated && self.runtime.now() < deadline;
-            let error = match self.open_directory(must_yield) {
+        let (mut cause, mut may_ask) = (String::new(), !self.runtime.is_simulated);
+        let (mut was_accepted, mut has_owner_stopped) = (false, false);
+        while self.handover.is_none() {
+            let is_overdue = self.runtime.now() >= deadline;
+            let error = match self.open_directory(!self.runtime.is_simulated && !is_overdue) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => error,
-                Err(error) => return Err(error),
-                Ok(directory) => return Ok((directory, handover.or_else(|| self.take_stored_handover()))),
+                result => return result,
             };
-            if !must_yield && self.runtime.now() >= deadline && !(may_ask && cause.is_empty()) {
+            if may_ask && cause.is_empty() {
+                // This can take longer than the owner waits for the checks, which report any error.
+                _ = self.decode_state_file();
+                deadline = self.runtime.now() + lock_timeout;
+            } else if is_overdue && !has_owner_stopped {
                 let message = format!("{error}, still after {lock_timeout:?}, which is twice shutdown_timeout{cause}");
                 return Err(io::Error::new(error.kind(), message));
-            }
-            if let Some(Handover { channel, .. }) = &mut handover {
-                let Some(open_channel) = channel else {
-                    sleep(HANDOVER_POLL_INTERVAL).await;
-                    continue;
-                };
-                if let Ok(Err(_)) = timeout(LOCK_POLL_INTERVAL, open_channel.receive()).await {
-                    *channel = None;
-                }
-                continue;
             }
             if may_ask {
                 let mut is_accepted = false;
                 let result = self.request_node(self.runtime.to_instant(deadline), &mut is_accepted).await;
                 if is_accepted {
-                    deadline = self.runtime.now() + lock_timeout;
+                    (deadline, was_accepted) = (self.runtime.now() + lock_timeout, true);
                 }
+                has_owner_stopped = was_accepted && matches!(result, Err(RequestFailure::Unreachable(_)));
                 match result {
-                    Ok((received, reservation)) => {
-                        _reservation = reservation;
-                        (handover, cause) =
-                            (Some(received), "; its owner has stopped, but a handler still runs".into());
-                        continue;
+                    Ok(handover) => {
+                        self.handover = Some(handover);
+                        break;
                     }
-                    Err(RequestFailure::Interrupted(error)) => {
+                    Err(RequestFailure::Interrupted(error) | RequestFailure::Unreachable(error)) => {
                         cause = format!("; its owner does not hand the node over: {error}")
                     }
                     Err(RequestFailure::Mismatch(text)) => (cause, may_ask) = (format!("; {text}"), false),
@@ -95,6 +93,29 @@ impl Successor<'_> {
                 }
             }
             sleep(LOCK_POLL_INTERVAL).await;
+        }
+        self.wait_for_release(lock_timeout).await
+    }
+
+    /// Waits for the lock of a predecessor that has handed the node over.
+    async fn wait_for_release(&mut self, warning_delay: Duration) -> io::Result<Box<dyn StateDirectory>> {
+        let mut warning_time = Some(Instant::now() + warning_delay);
+        loop {
+            match self.open_directory(false) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return result,
+            }
+            if warning_time.take_if(|time| *time <= Instant::now()).is_some() {
+                log_line!(WARN, path = ?self.path, "the predecessor has stopped, but still has the lock; no process serves until it exits");
+            }
+            let channel = &mut self.handover.as_mut().expect("the caller has received it").channel;
+            let Some(open_channel) = channel else {
+                sleep(if warning_time.is_some() { HANDOVER_POLL_INTERVAL } else { LOCK_POLL_INTERVAL }).await;
+                continue;
+            };
+            if let Ok(Err(_)) = timeout(LOCK_POLL_INTERVAL, open_channel.receive()).await {
+                *channel = None;
+            }
         }
     }
 
@@ -107,29 +128,25 @@ impl Successor<'_> {
         }
     }
 
-    fn take_stored_handover(&self) -> Option<Handover> {
-        let (bytes, mut descriptors) = self.runtime.platform.take_handover(self.path)?;
+    /// Call it with the directory locked.
+    pub fn take_stored_handover(&self) -> Option<Handover> {
+        let (bytes, mut descriptors) = self.runtime.platform.take_handover(self.path, self.listen_address)?;
         let Ok(Message::Handover(inheritance)) = decode_message(&bytes) else {
             log_line!(WARN, "this release cannot read the stored handover; unredeemed gifts fail");
             return None;
         };
-        let local_address = descriptors.first().and_then(|own| SockRef::from(own).local_addr().ok()?.as_socket());
-        if !self.accepts_address(local_address) {
+        if !self.accepts_address(read_local_address(&descriptors)) {
             descriptors.clear();
         }
-        Some(Handover::new(inheritance, descriptors, None))
+        Some(Handover::new(inheritance, descriptors))
     }
 
     /// `deadline` applies until the owner has accepted the request.
-    async fn request_node(
-        &self,
-        deadline: Instant,
-        is_accepted: &mut bool,
-    ) -> Result<(Handover, Option<Reservation>), RequestFailure> {
+    async fn request_node(&mut self, deadline: Instant, is_accepted: &mut bool) -> Result<Handover, RequestFailure> {
         let create_timeout_error = |text| io::Error::new(io::ErrorKind::TimedOut, text);
-        let mut channel = Channel::connect(self.path)
-            .await
-            .map_err(|error| io::Error::new(error.kind(), format!("cannot connect to its socket: {error}")))?;
+        let mut channel = Channel::connect(self.path).await.map_err(|error| {
+            RequestFailure::Unreachable(io::Error::new(error.kind(), format!("cannot connect to its socket: {error}")))
+        })?;
         let offer = timeout_at(deadline, channel.receive()).await;
         let offer = offer.map_err(|_| create_timeout_error("it is paused, or has another successor"))??;
         let Message::Offer { node_id, local_address, descriptor_count } = offer else {
@@ -137,7 +154,7 @@ impl Successor<'_> {
         };
         self.check_identity(node_id, local_address).map_err(RequestFailure::Mismatch)?;
         self.check_resources(descriptor_count).map_err(RequestFailure::Fatal)?;
-        channel.send(&Message::Ready, &[]).await?;
+        channel.send(&Message::Ready).await?;
         let mut reservation = None;
         loop {
             let message = match *is_accepted {
@@ -151,11 +168,11 @@ impl Successor<'_> {
                 Message::Accepted => {}
                 Message::Probe => {
                     reservation = reservation.or_else(|| Reservation::acquire(self.path));
-                    channel.send(&Message::Ready, &[]).await?;
+                    channel.send(&Message::Ready).await?;
                 }
                 Message::Handover(inheritance) => {
-                    let descriptors = std::mem::take(&mut channel.descriptors);
-                    return Ok((Handover::new(inheritance, descriptors, Some(channel)), reservation));
+                    let handover = Handover::new(inheritance, std::mem::take(&mut channel.descriptors));
+                    return Ok(Handover { is_takeover: true, channel: Some(channel), reservation, ..handover });
                 }
                 _ => return Err(create_order_error().into()),
             }
@@ -170,7 +187,14 @@ impl Successor<'_> {
             let (theirs, own) = (describe(local_address), describe(self.listen_address));
             return Err(format!("its owner listens on {theirs}, but this node would listen on {own}"));
         }
-        Ok(())
+        // A socket stays in the network namespace in which it was created.
+        let is_free = |address: &SocketAddr| {
+            UdpSocket::bind(address).err().is_none_or(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
+        };
+        match local_address.filter(is_free) {
+            Some(address) => Err(format!("its owner does not listen on {address} in this process's network namespace")),
+            None => Ok(()),
+        }
     }
 
     /// Port 0 accepts the predecessor's port.
@@ -181,20 +205,22 @@ impl Successor<'_> {
         }
     }
 
+    /// Returns the file's bytes.
+    fn decode_state_file(&mut self) -> io::Result<Vec<u8>> {
+        let Some(bytes) = read_state_file(self.path)? else { return Ok(Vec::new()) };
+        self.decoder.update(&bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        Ok(bytes)
+    }
+
     /// Tries what the start needs later, while a failure still leaves the owner serving.
-    fn check_resources(&self, descriptor_count: usize) -> io::Result<()> {
-        let read_state = || {
-            let Some(bytes) = read_state_file(self.path)? else { return Ok(Vec::new()) };
-            let result = StoredState::check_file(&bytes);
-            result.map(|()| bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
-        };
+    fn check_resources(&mut self, inherited_socket_count: usize) -> io::Result<()> {
         // The first read can overlap the owner's write of the header.
-        let bytes = read_state().or_else(|_| read_state())?;
+        let bytes = self.decode_state_file().or_else(|_| self.decode_state_file())?;
         let mut file = tempfile::tempfile_in(self.path)?;
         file.write_all(&bytes)?;
-        // Each socket has a duplicate, and the directory has up to five open files and a reservation.
-        let duplicates =
-            (0..descriptor_count.saturating_mul(2).saturating_add(6)).map(|_| file.as_fd().try_clone_to_owned());
+        // The listener and each partition's socket have a duplicate. The directory has up to five open files and a reservation.
+        let descriptor_count = inherited_socket_count.max(2 * (1 + self.partition_count)).saturating_add(6);
+        let duplicates = (0..descriptor_count).map(|_| file.as_fd().try_clone_to_owned());
         duplicates.collect::<io::Result<Vec<_>>>().map(drop)
     }
 }

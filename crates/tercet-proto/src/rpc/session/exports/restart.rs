@@ -50,7 +50,7 @@ impl Exports {
         let Context { tables, peer, link, .. } = context;
         let may_give = match context.is_loopback() {
             true => imports::has_issued(context),
-            false => peer.find_answer(tables).is_none_or(|answer| answer.may_give),
+            false => peer.find_answer(tables).is_none_or(|answer| answer.may_give) || self.has_reported_certificates(),
         };
         if !may_give {
             return None;
