@@ -629,16 +629,21 @@ The third bug in one mechanism needs a decision entry before another fix.
 | Entry | Symptom |
 |---|---|
 | [blocking-job-after-takeover](bugs/restarts/blocking-job-after-takeover.md) | A predecessor's blocking job overwrites a write that its successor has confirmed |
+| [calls-lost-in-a-restart](bugs/restarts/calls-lost-in-a-restart.md) | A planned restart loses calls that a shutdown completes |
+| [drain-after-takeover](bugs/restarts/drain-after-takeover.md) | A successor's drain ignores inherited certificates |
 | [eviction-panic](bugs/restarts/eviction-panic.md) | A remote eviction on a full disk aborts its node |
 | [extended-gift-lifetimes](bugs/restarts/extended-gift-lifetimes.md) | Restarts extended a gift's lifetime |
 | [gifts-between-drops](bugs/restarts/gifts-between-drops.md) | A takeover failed valid gifts with `CallDropped` |
 | [host-without-a-loader](bugs/restarts/host-without-a-loader.md) | A host without a loader breaks the references that arrive before its `host_persistent` |
 | [interrupted-result-error](bugs/restarts/interrupted-result-error.md) | A large result that a restart interrupted reported a broken reference |
+| [interrupted-successor](bugs/restarts/interrupted-successor.md) | An interrupted successor still takes the node over, and exits |
 | [introduction-after-an-eviction](bugs/restarts/introduction-after-an-eviction.md) | An evicted worker passes the introduction filter after a restart |
+| [large-handover-record](bugs/restarts/large-handover-record.md) | A takeover loses a record that exceeds the socket's buffer |
 | [lost-directory-lock](bugs/restarts/lost-directory-lock.md) | Reading or removing `lock` lets a second process load the same objects |
 | [lower-token-lifetime](bugs/restarts/lower-token-lifetime.md) | A holder's lower token lifetime broke its references at a takeover |
 | [moved-host-that-dialled](bugs/restarts/moved-host-that-dialled.md) | A holder did not follow a host that had started their session |
 | [order-of-a-new-persistent-object](bugs/restarts/order-of-a-new-persistent-object.md) | A recipient overtakes the calls before `host_persistent` |
+| [overlapping-takeovers](bugs/restarts/overlapping-takeovers.md) | Two overlapping takeovers of a build node block each other |
 | [own-certificates](bugs/restarts/own-certificates.md) | A host's own certificates did not survive its planned restart |
 | [pause-test-under-load](bugs/restarts/pause-test-under-load.md) | The test that pauses a takeover failed under load |
 | [port-held-by-a-child](bugs/restarts/port-held-by-a-child.md) | A node could not listen on the address of one that had just shut down |
@@ -649,9 +654,15 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [restored-state-directory](bugs/restarts/restored-state-directory.md) | A backup, a move or a power loss undoes a confirmed revocation |
 | [restriction-of-a-persistent-object](bugs/restarts/restriction-of-a-persistent-object.md) | `host_persistent` and the loader discard a grant and a revoker |
 | [second-successor](bugs/restarts/second-successor.md) | A second successor took the lock from the one that had the sockets |
+| [shutdown-refuses-holders](bugs/restarts/shutdown-refuses-holders.md) | A shutdown breaks the persistent references of holders that the host had dialled |
 | [silent-successor](bugs/restarts/silent-successor.md) | Silent connections to the handover socket delayed a restart |
 | [state-of-an-ended-session](bugs/restarts/state-of-an-ended-session.md) | Writers hung after a takeover, and withheld calls had no memory limit |
+| [successor-gives-up](bugs/restarts/successor-gives-up.md) | No process serves after a takeover |
+| [systemd-store](bugs/restarts/systemd-store.md) | Systemd's store blocks the next start, or loses gifts |
+| [takeover-with-large-log](bugs/restarts/takeover-with-large-log.md) | A large log makes a takeover last seconds, and its report wrong |
+| [unreleased-references](bugs/restarts/unreleased-references.md) | A restarting node releases nothing (K236) |
 | [unrenewed-tokens](bugs/restarts/unrenewed-tokens.md) | A reference in constant use broke at a restart once it was older than its token |
+| [unreported-restoration](bugs/restarts/unreported-restoration.md) | `Reconnecting::next_reference` misses the restart of a persistent object's host |
 
 ### silent-giver
 

@@ -122,7 +122,10 @@ async def test_ctrl_c_under_asyncio_ends_a_successor_before_the_handover(tmp_pat
     key = tercet.NodeKey.load_or_generate(tmp_path / "host.key")
     async with tercet.Node(fixed_address, key=key, state_directory=tmp_path / "tercet") as node:
         command = [sys.executable, Path(__file__).with_name("persistent_host.py"), tmp_path, fixed_address, "async"]
-        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as successor:
+        # A shell's background job inherits an ignored SIGINT.
+        with subprocess.Popen(
+            ["env", "--default-signal=INT", *command], stderr=subprocess.PIPE, text=True
+        ) as successor:
             try:
                 assert await node.wait_for_successor()
                 successor.send_signal(signal.SIGINT)

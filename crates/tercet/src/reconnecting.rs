@@ -139,7 +139,8 @@ impl<R: Remote> Reconnecting<R> {
     }
 
     /// Waits for a reference that this handle has not returned from this method: the first, or the latest replacement.
-    /// Use it to restore what a restarted host has lost. Returns `None` once the node has shut down.
+    /// A reference to a persistent object is returned again once it is restored. Use this to restore what a restarted
+    /// host has lost. Returns `None` once the node has shut down.
     pub async fn next_reference(&mut self) -> Option<R> {
         self.reference.changed().await.ok()?;
         self.reference.borrow_and_update().as_ref().map(|clones| clones.plain.clone())
@@ -180,10 +181,19 @@ impl Connector {
     /// Never returns.
     async fn maintain_reference<R: Remote>(&mut self, sender: &watch::Sender<Option<Clones<R>>>) {
         let (mut reference, mut uri): (R, _) = self.connect().await;
-        sender.send_replace(Some(Clones::new(&reference)));
+        let mut incarnation = announce_reference(&reference, sender);
         self.first_attempt_ended.cancel();
         loop {
-            let state = reference.wait_for_state(|state| !is_healthy(state)).await;
+            // A whole restoration can pass between two polls.
+            let change = reference.as_reference().wait_until(|mut handle| match handle.watch_state() {
+                state if is_healthy(&state) && handle.callee_incarnation() == incarnation => Poll::Pending,
+                state => Poll::Ready(state),
+            });
+            let state = change.await;
+            if is_healthy(&state) {
+                incarnation = announce_reference(&reference, sender);
+                continue;
+            }
             self.uri = uri.clone();
             *self.last_error.lock() = match &state {
                 ReferenceState::Broken(error) => error.clone(),
@@ -214,7 +224,7 @@ impl Connector {
                 never = end_drain_delay(&reference, sender) => never,
                 replacement = replacement => replacement,
             };
-            sender.send_replace(Some(Clones::new(&reference)));
+            incarnation = announce_reference(&reference, sender);
         }
     }
 
@@ -290,6 +300,14 @@ impl Connector {
         }
         ips
     }
+}
+
+/// Notifies the handles, and returns the incarnation of the host for which it has done so.
+fn announce_reference<R: Remote>(reference: &R, sender: &watch::Sender<Option<Clones<R>>>) -> Option<[u8; 8]> {
+    let own = reference.as_reference();
+    let incarnation = own.node().shared().lock().endpoint.reference(own.id()).callee_incarnation();
+    sender.send_replace(Some(Clones::new(reference)));
+    incarnation
 }
 
 /// Returns an instant in the second half of `delay` from now.

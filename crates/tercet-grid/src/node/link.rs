@@ -51,9 +51,18 @@ impl Link {
                 // Addresses depend on the run time.
                 driver.wait_for_start().await;
             }
-            let mut services = Reconnecting::from_fn(get_node(), move || create_service_uri(driver, node));
-            let mut _opening = None;
+            let mut services =
+                Reconnecting::<ServiceRef>::from_fn(get_node(), move || create_service_uri(driver, node));
+            let (mut _opening, mut previous) = (None, None);
             while let Some(service) = services.next_reference().await {
+                // A restored service keeps its objects.
+                let is_restored = |previous: &tercet::Reference| {
+                    previous.object_id() == service.object_id() && previous.state() == ReferenceState::Healthy
+                };
+                if previous.as_ref().is_some_and(is_restored) {
+                    continue;
+                }
+                previous = Some(service.as_reference().clone());
                 let opening = publish_connection(driver, service, object_indexes.clone(), sender.clone());
                 _opening = Some(AbortOnDropHandle::new(tokio::spawn(opening)));
             }

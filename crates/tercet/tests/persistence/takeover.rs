@@ -181,3 +181,20 @@ async fn shutdown_refuses_no_holder_of_a_partition_that_has_closed() {
         holder.shutdown().await;
     }
 }
+
+#[tokio::test]
+async fn reconnecting_reports_each_restoration() {
+    let directory = create_memory_directory("");
+    let builder = create_builder(&directory)
+        .object_loader(|node, _| async move { Ok::<_, String>(Some(GateRef::new(&node, Arc::new(Barrier::new(1))))) });
+    let mut host = builder.clone().start().await.unwrap();
+    let uri = host.publish("gate", &host.load_persistent::<GateRef>(1.into()).await.unwrap()).unwrap();
+    let mut handle = Reconnecting::<GateRef>::new(&start_node().await, uri);
+    let gate = handle.next_reference().await.unwrap();
+    for _ in 0..2 {
+        gate.ping().await.unwrap();
+        host = tokio::join!(builder.clone().start(), host.shutdown_for_successor(Duration::ZERO)).0.unwrap();
+        let restored = timeout(TIMEOUT, handle.next_reference()).await.unwrap().unwrap();
+        assert_eq!((restored.object_id(), restored.ping().await), (gate.object_id(), Ok(())));
+    }
+}

@@ -201,6 +201,12 @@ impl<'a> ReferenceHandle<'a> {
         Some(self.partition.sessions.get(self.partition.tables.references[self.id].route?.session)?.peer.node_id)
     }
 
+    /// Identifies the process that calls on the reference are sent to now. A restoration changes it, unlike the object's ID.
+    pub fn callee_incarnation(&self) -> Option<[u8; 8]> {
+        let session = self.partition.sessions.get(self.partition.tables.references[self.id].route?.session)?;
+        session.peer.info().map(|info| info.incarnation.0)
+    }
+
     /// Declares that a call on the reference was refused before it took a position. Gifts of the reference fail until
     /// [`ReferenceHandle::end_refusal`].
     pub fn start_refusal(&mut self) -> Refusal {
