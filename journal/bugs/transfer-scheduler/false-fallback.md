@@ -24,6 +24,9 @@ Before, those eight runs had 1.6 to 2.0%, and the others at most 1.1%. The chose
 
 **Cost.** On a link whose congestion is foreign, the fallback starts one interval later, which is 0.2 to 0.6 s. The simulator's tests of such links pass unchanged.
 
+Of 600 simulated stampedes (seeds 1,000 to 1,599), 5 missed a limit before and 4 with either option, three of them behind a queue of 5 ms. Any change to a packet selects other seeds, so one of CI's 60
+can fail after an unrelated change. Seed 104 did at one commit, with 2.0% of drops and 1.17 times the link's time (K18), and passed at the next without reaching the fallback's test.
+
 **Test.** `take_only_signs_that_outlast_the_nodes_own_overflow_for_foreign`. The fix made K296's one simulated case pass, so its expected failure now has five more numbers of peers.
 
 **Not fixed.** The queue still swings between 0 and 20 ms in every run: the link's burst of 80 KB raises the estimate to 1.6 times the capacity. After a test, the rate jumps to
