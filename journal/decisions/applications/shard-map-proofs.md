@@ -35,7 +35,7 @@ A record's version starts with the epoch, which orders it after the records on a
 ## The model
 
 `src/shard_map/model.rs` runs the real `ShardMap` for one blob on four shards, from eight starting points. It tries each order of one write, two faults (a partition, a restart of any shards,
-an emptied or rolled-back disk, a damaged copy) and one change (a join, removal, abandonment, outage or return), which is about 0.8 million states. An ignored test has two changes, and about 20 million.
+an emptied or rolled-back disk, a damaged copy) and one change (a join, removal, abandonment, outage or return), which is about 0.8 million states. An ignored test has two changes, and 21 million.
 It restates the shards' logic, with a repair as one step, so it shows no race inside one. Six rules of 0.4.0 can be put back, and each gives a missing blob within four steps.
 It does not show that the rule for taking a copy is needed, which takes a third fault.
 

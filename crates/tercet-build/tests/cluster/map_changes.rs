@@ -160,7 +160,9 @@ async fn job_uses_the_other_copies_of_inputs_whose_directory_is_away() {
         let text = fixture.select_texts(&prefix, |candidates| candidates[0] == 0).next().unwrap();
         inputs.push(upload_input(&fixture.client, path, text.leak()).await);
     }
-    fs::rename(fixture.directory.path().join("shard-0"), fixture.directory.path().join("away")).unwrap();
+    let [directory, other_directory] = ["shard-0", "away"].map(|name| fixture.directory.path().join(name));
+    fs::rename(&directory, &other_directory).and_then(|()| fs::create_dir(&directory)).unwrap();
+    fs::copy(other_directory.join("node.uri"), directory.join("node.uri")).unwrap();
     for input in inputs {
         // The worker and the scheduler would each repeat the read for over 30 s.
         let job = create_job("true", vec![input], &[]);
@@ -262,7 +264,12 @@ async fn damaged_list_removes_no_shard() {
 async fn scheduler_that_fails_to_read_a_list_does_not_take_over() {
     let Fixture { client, cluster, directory } = &Fixture::start().await;
     let mut command = create_command("scheduler");
-    command.arg(directory.path().join("scheduler-0")).args(["--take-over", "--workers=absent", "--shards"]);
+    let address = load_uris(&list_uri_files(&cluster.schedulers)).unwrap()[0].addresses()[0].to_string();
+    command.arg(directory.path().join("scheduler-0")).args(["--listen", &address]).args([
+        "--take-over",
+        "--workers=absent",
+        "--shards",
+    ]);
     let status = command.args(list_uri_files(&cluster.shards)).stderr(Stdio::null()).status().await.unwrap();
     assert!(!status.success());
     client.execute_job(&create_job("true", Vec::new(), &[])).await.unwrap();
