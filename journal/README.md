@@ -543,6 +543,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [exit-in-async-method](bugs/python-lifecycle/exit-in-async-method.md) | `SystemExit` in an `async def` method ended the host |
 | [finalizer-of-closed-loop](bugs/python-lifecycle/finalizer-of-closed-loop.md) | Python drops the objects of a closed event loop in another thread |
 | [finalizers-on-other-loop](bugs/python-lifecycle/finalizers-on-other-loop.md) | Python's `shutdown` did not wait for the objects of an event loop in another thread |
+| [fork-closes-reused-inode](bugs/python-lifecycle/fork-closes-reused-inode.md) | A forked child lost a file of the program that had the inode of an earlier lock |
 | [fork-deadlock](bugs/python-lifecycle/fork-deadlock.md) | Starting a node while another thread forked stopped the process |
 | [fork-during-first-use](bugs/python-lifecycle/fork-during-first-use.md) | A forked Python child hung in what another thread was using for the first time |
 | [fork-hang](bugs/python-lifecycle/fork-hang.md) | A forked child hung if its parent was logging, or dialling for the first time |
@@ -555,6 +556,8 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [objects-at-exit](bugs/python-lifecycle/objects-at-exit.md) | A threaded Python host exited without dropping its objects |
 | [python-log-filter](bugs/python-lifecycle/python-log-filter.md) | An exception in a log filter ended Python's log thread |
 | [shutdown-in-another-thread](bugs/python-lifecycle/shutdown-in-another-thread.md) | A shutdown in another thread finalized a closed loop's objects there (K196) |
+| [shutdown-taken-for-restart](bugs/python-lifecycle/shutdown-taken-for-restart.md) | A plain shutdown passed for a planned restart, and the exit lost buffered writes |
+| [task-group-keeps-directory](bugs/python-lifecycle/task-group-keeps-directory.md) | A method that had handled a `TaskGroup`'s error kept the state directory locked |
 
 ### python-streams
 
@@ -570,6 +573,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [closed-source](bugs/python-streams/closed-source.md) | A Python `MessageStream` of a closed source ended normally |
 | [concurrent-reads](bugs/python-streams/concurrent-reads.md) | Concurrent reads of a Python stream got its items in any order |
 | [gathered-reads](bugs/python-streams/gathered-reads.md) | Gathered reads of a Python stream returned its messages out of order |
+| [gathered-saves](bugs/python-streams/gathered-saves.md) | `gather` of many saves blocked the event loop |
 | [handler-installed-during-upload](bugs/python-streams/handler-installed-during-upload.md) | A signal handler that was installed during an upload let Ctrl-C store it truncated |
 | [incomplete-stream-ends-cleanly](bugs/python-streams/incomplete-stream-ends-cleanly.md) | An incomplete Python `MessageStream` ended cleanly |
 | [interrupted-read](bugs/python-streams/interrupted-read.md) | A Python reader lost messages from its buffer |
@@ -578,6 +582,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [python-terminated-upload](bugs/python-streams/python-terminated-upload.md) | SIGTERM made a host store a Python program's truncated upload as complete |
 | [quiet-pipe-source](bugs/python-streams/quiet-pipe-source.md) | A Python `MessageStream` could not close the buffered file of a quiet pipe (K41) |
 | [quiet-source-leak](bugs/python-streams/quiet-source-leak.md) | A quiet blocking source of a `MessageStream` was never closed |
+| [read-behind-another-loop](bugs/python-streams/read-behind-another-loop.md) | A read waited for good behind that of a stopped event loop |
 | [save-absorbs-cancellation](bugs/python-streams/save-absorbs-cancellation.md) | A task that awaited the task of a Python `save` could lose its cancellation |
 | [save-in-wait-for](bugs/python-streams/save-in-wait-for.md) | On Python 3.11, a cancelled `wait_for` reported a timeout for a `save` that had replaced its file |
 | [save-with-two-cancellations](bugs/python-streams/save-with-two-cancellations.md) | A task lost a cancellation around `wait_for(save)` (K42), or the result of its save's task (K33) |

@@ -17,7 +17,8 @@ use crate::operation::{Awaiter, Waiter};
 /// The number of forks between the first process and this one.
 static GENERATION: AtomicU32 = AtomicU32::new(0);
 
-/// The inode and device of the latest socket or lock that a node has opened with each descriptor, or 0. It may be closed by now.
+/// The inode and device of the latest socket or lock that a node has opened with each descriptor, or 0. A socket may be closed
+/// by now.
 ///
 /// Segment `i` has `2^i` entries, from descriptor `2^i - 1` on. There is no lock: a fork would have to hold it across
 /// the hooks of other modules, which can release the GIL.
@@ -113,12 +114,20 @@ pub fn initialize_types(py: Python<'_>) {
 
 pub fn record_socket(socket: BorrowedFd<'_>) {
     if let Ok(status) = rustix::fs::fstat(socket) {
-        let number = socket.as_raw_fd() as usize + 1;
-        let segment_length = 1 << number.ilog2();
-        let create_segment = || Box::new((0..segment_length).map(|_| AtomicU64::new(0)).collect());
-        let segment = SOCKETS[number.ilog2() as usize].get_or_init(create_segment);
-        segment[number - segment_length].store(status.st_ino ^ (status.st_dev << 32), Ordering::Relaxed);
+        get_socket_entry(socket).store(status.st_ino ^ (status.st_dev << 32), Ordering::Relaxed);
     }
+}
+
+/// A later file of the program can have both the descriptor and the inode of `lock`.
+pub fn forget_lock(lock: BorrowedFd<'_>) {
+    get_socket_entry(lock).store(0, Ordering::Relaxed);
+}
+
+fn get_socket_entry(descriptor: BorrowedFd<'_>) -> &'static AtomicU64 {
+    let number = descriptor.as_raw_fd() as usize + 1;
+    let segment_length = 1 << number.ilog2();
+    let create_segment = || Box::new((0..segment_length).map(|_| AtomicU64::new(0)).collect());
+    &SOCKETS[number.ilog2() as usize].get_or_init(create_segment)[number - segment_length]
 }
 
 /// Returns the inode and device of each descriptor that may be a socket or a lock of the parent's nodes.

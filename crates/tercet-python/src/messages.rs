@@ -153,7 +153,7 @@ impl MessageReader {
     fn read_message(&self, py: Python<'_>, create_end: fn() -> PyErr) -> PyResult<Operation> {
         record_read(py, self.upstream.get().and_then(Option::as_ref))?;
         let slot = self.source.clone();
-        Ok(self.reads.create_read(&self.source, yield_if_due(py)?, move |source, context| {
+        self.reads.create_read(py, &self.source, yield_if_due(py)?, move |source, context| {
             if let Some(Source::Frames(frames)) = source {
                 *source = Some(Source::Messages(MessageStream::from_frames(frames.take_inner()?)));
             }
@@ -169,7 +169,7 @@ impl MessageReader {
                 _ => {}
             }
             Poll::Ready(Ok(ReceivedItem { item, source: slot.clone(), create_end }))
-        }))
+        })
     }
 }
 

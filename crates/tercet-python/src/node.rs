@@ -241,12 +241,13 @@ impl NativeNode {
                 true => node.shutdown_for_successor(grace_period).await,
                 false => node.shutdown_for_restart(grace_period).await,
             };
-            has_restarted.store(true, Ordering::Relaxed);
+            // The report has no durations if the node has stopped for another reason.
+            has_restarted.store(!report.suspension_duration.is_zero(), Ordering::Relaxed);
             Ok(convert_restart_report(report))
         })
     }
 
-    /// Whether a `shutdown_for_restart` has completed.
+    /// Whether a `shutdown_for_restart` has stopped the node for a process that will need its state directory.
     #[getter]
     fn has_restarted(&self) -> bool {
         self.has_restarted.load(Ordering::Relaxed)

@@ -20,6 +20,7 @@ pub fn ensure_runtime() -> io::Result<&'static Runtime> {
         return Ok(runtime);
     }
     tercet::platform::observe_sockets(crate::fork::record_socket);
+    tercet::platform::observe_unlocks(crate::fork::forget_lock);
     let runtime =
         Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).thread_name("tercet").enable_all().build()?;
     let runtime = &*Box::leak(Box::new(runtime));

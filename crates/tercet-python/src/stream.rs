@@ -89,11 +89,11 @@ impl ByteStream {
         self.is_read.store(true, Ordering::Relaxed);
         // A local stream may read a file, which needs the runtime's thread pool.
         let runtime = if self.is_received { None } else { Some(ensure_runtime()?) };
-        Ok(self.reads.create_read(&self.inner, turn, move |stream, context| {
+        self.reads.create_read(py, &self.inner, turn, move |stream, context| {
             let _guard = runtime.map(|runtime| runtime.enter());
             let chunk = ready!(stream.as_mut().ok_or(CONSUMED)?.poll_next_unpin(context));
             Poll::Ready(convert(chunk.transpose().map_err(Error::from_stream)?))
-        }))
+        })
     }
 
     /// Runs `consumer` with [`spawn_stoppable`], and lets `close` stop it.

@@ -254,3 +254,23 @@ def test_child_keeps_no_lock_of_a_parent_that_has_crashed(tmp_path: Path) -> Non
             print("started")
     """)
     assert lines == ["started"]
+
+
+def test_child_keeps_a_file_with_the_descriptor_and_inode_of_an_earlier_lock(tmp_path: Path) -> None:
+    lines = list_output_lines(f"""
+        lock_path = {str(tmp_path.resolve() / "lock")!r}
+        def is_lock(descriptor):
+            return os.path.realpath(f"/proc/self/fd/{{descriptor}}") == lock_path
+
+        with tercet.Node(key=tercet.NodeKey.generate(), state_directory={str(tmp_path)!r}):
+            [descriptor] = filter(is_lock, range(256))
+        while is_lock(descriptor):
+            os.sched_yield()
+        # A file system gives the inode of a deleted lock to a new file.
+        while not is_lock(descriptor):
+            os.open(lock_path, os.O_RDONLY)
+        if os.fork() == 0:
+            os._exit(is_lock(descriptor))
+        print(os.waitstatus_to_exitcode(os.wait()[1]))
+    """)
+    assert lines == ["1"]

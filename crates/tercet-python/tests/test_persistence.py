@@ -264,7 +264,7 @@ def test_node_with_a_loader_is_collected_after_its_shutdown(tmp_path):
         gc.collect()
 
 
-@pytest.mark.parametrize("task_kind", ["method", "loader", "finished_method"])
+@pytest.mark.parametrize("task_kind", ["method", "loader", "catching_method", "finished_method"])
 async def test_cancelled_task_keeps_the_directory_from_a_successor(tmp_path, task_kind):
     has_started, may_return = threading.Event(), threading.Event()
 
@@ -274,7 +274,8 @@ async def test_cancelled_task_keeps_the_directory_from_a_successor(tmp_path, tas
     class Register:
         @tercet.method
         async def write(self):
-            await write_in_thread()
+            with contextlib.suppress(asyncio.CancelledError if task_kind == "catching_method" else ()):
+                await write_in_thread()
 
     options = {"key": tercet.NodeKey.generate(), "state_directory": tmp_path, "config": {"shutdown_timeout": "10ms"}}
     try:
@@ -326,3 +327,20 @@ def test_exit_in_an_async_loader_fails_only_its_load(tmp_path):
         asyncio.run(load_object())
     """)
     assert (process.returncode, "SystemExit" in process.stdout) == (0, True)
+
+
+async def test_method_that_handles_the_failure_of_a_task_group_releases_the_directory(tmp_path):
+    async def raise_error():
+        raise ValueError
+
+    class Service:
+        @tercet.method
+        async def run_tasks(self):
+            with contextlib.suppress(ExceptionGroup):
+                async with asyncio.TaskGroup() as group:
+                    group.create_task(raise_error())
+
+    options = {"key": tercet.NodeKey.generate(), "state_directory": tmp_path}
+    async with tercet.Node(**options) as node:
+        await node.host(Service()).run_tasks()
+    await tercet.Node(**options).shutdown()

@@ -213,3 +213,13 @@ async def test_task_that_is_cancelled_in_gather_gets_the_result_of_its_save(tmp_
     task.cancel()
     await asyncio.wait([task])
     assert not task.cancelled()
+
+
+async def test_gathered_saves_do_not_each_list_all_tasks(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    listings, all_tasks = [], asyncio.all_tasks
+    monkeypatch.setattr(asyncio, "all_tasks", lambda *loop: listings.append(loop) or all_tasks(*loop))
+    tasks = [asyncio.create_task(tercet.ByteStream(b"data").save(tmp_path / str(index))) for index in range(20)]
+    assert await asyncio.gather(*tasks) == 20 * [4]
+    await asyncio.sleep(0)
+    assert not any(task.cancel() for task in tasks)
+    assert len(listings) <= 1

@@ -88,6 +88,20 @@ def test_method_that_outlasts_a_planned_restart_does_not_delay_the_exit(tmp_path
     assert process.returncode == 0
 
 
+def test_shutdown_that_ends_the_wait_for_a_successor_is_no_restart(tmp_path: Path) -> None:
+    process = run_script(f"""{LOG_CLASS}
+        key, config = tercet.NodeKey.generate(), {{"shutdown_timeout": "10ms"}}
+        with tercet.Node(key=key, state_directory="{tmp_path}/state", config=config) as node:
+            log = node.host(Log("{tmp_path}/log"))
+            log.append().wait()
+            call = log.block(seconds=3)
+            has_started.wait()
+            node.shutdown()
+            node.shutdown_for_successor(0).wait()
+    """)
+    assert (tmp_path / "log").read_text() == "confirmed and complete", process.stderr
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K430")
 @pytest.mark.parametrize("statement", ["call = log.block(seconds=100)", "call = log.wait_for_line()"])
 def test_object_whose_thread_stays_blocked_keeps_its_buffered_writes(tmp_path: Path, statement: str) -> None:

@@ -7,6 +7,7 @@ import random
 import resource
 import time
 from collections.abc import AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -262,3 +263,16 @@ async def test_read_that_is_not_being_waited_for_delays_no_other() -> None:
     for index, read in enumerate([tasks[1], cancelled_read, unstarted_read], 1):
         await writer.write(b"%d" % index)
         assert await read == b"%d" % index
+
+
+@pytest.mark.parametrize("is_blocking", [False, True])
+def test_read_of_a_stopped_loop_delays_no_other(is_blocking: bool) -> None:
+    writer, stream = tercet.ByteStream.pipe()
+    with asyncio.Runner() as runner, ThreadPoolExecutor(1) as executor, contextlib.closing(stream):
+        task = runner.get_loop().create_task(anext(stream))
+        runner.run(asyncio.wait([task], timeout=0.01))
+        writer.write(b"data").wait()
+        if is_blocking:
+            assert executor.submit(next, stream).result(10) == b"data"
+        else:
+            assert asyncio.run(asyncio.wait_for(anext(stream), 10)) == b"data"

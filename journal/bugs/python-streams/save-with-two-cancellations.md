@@ -8,6 +8,6 @@
 - **Fix:** The requests from before the wait are counted, and all later ones are repeated. A task that runs a `save` accepts a cancellation
   after its end, and returns it to the task that awaits it. K33 remains for `gather`, which raises whatever its children return, and for the
   tasks of the program's own coroutines.
-- **Cost:** On 3.11, each task that runs a `save` lists the loop's tasks once.
+- **Cost:** On 3.11, each iteration of the loop that starts the task of a `save` lists the loop's tasks once.
 - **Test:** `crates/tercet-python/tests/test_save.py`: `test_cancellation_that_coincides_with_a_timeout_around_wait_for_is_repeated`,
   `test_task_that_is_cancelled_after_the_task_of_its_save_has_ended_gets_the_result`.

@@ -287,7 +287,7 @@ class _LoopDispatcher:
         if isinstance(event, int):
             self._objects.pop(event, None)
         elif isinstance(event, Request) and (hosted := self._objects.get(event.object_key)):
-            return hosted.run_async_method(event)
+            return hosted.run_async_method(event, self._task)
         elif isinstance(event, LoadRequest) and self.loader:
-            return self.loader.run_async_load(event)
+            return self.loader.run_async_load(event, self._task)
         return None

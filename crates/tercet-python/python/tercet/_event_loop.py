@@ -5,6 +5,7 @@ resumes the tasks that the tokens name. One wake-up therefore serves any number 
 """
 
 import asyncio
+import sys
 import weakref
 from typing import Protocol
 
@@ -67,10 +68,17 @@ def get_driver() -> _Driver:
     return driver
 
 
-def is_task_interrupted() -> bool:
-    """Whether the current coroutine's task was cancelled, even if it has caught that, or its event loop was closed."""
+def is_task_interrupted(dispatcher_task: asyncio.Task[None]) -> bool:
+    """Whether the current task was cancelled, or its event loop was closed. Call it in a `finally` clause.
+
+    A cancellation that was caught counts only if `dispatcher_task` is ending too: before Python 3.13, a `TaskGroup`
+    whose child fails can cancel its parent without withdrawing that request.
+    """
     try:
         task = asyncio.current_task()
     except RuntimeError:
         return True
-    return task is None or task.cancelling() > 0
+    if task is None or isinstance(error := sys.exception(), GeneratorExit):
+        return True
+    is_ending = dispatcher_task.done() or dispatcher_task.cancelling() > 0
+    return task.cancelling() > 0 and (is_ending or isinstance(error, asyncio.CancelledError))

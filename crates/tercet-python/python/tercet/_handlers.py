@@ -48,13 +48,15 @@ class HostedObject:
             operation.wait()
         contextvars.Context().run(_call_blocking_method, request, self._enter_interceptors, self._start_method)
 
-    async def run_async_method(self, request: Request) -> None:
+    async def run_async_method(self, request: Request, dispatcher_task: asyncio.Task[None]) -> None:
         """The task that runs the coroutine must have no context variables."""
         await _run_steps(
-            self._call_async_method(request), request, self.interface.methods[request.method].is_concurrent
+            self._call_async_method(request, dispatcher_task),
+            request,
+            self.interface.methods[request.method].is_concurrent,
         )
 
-    async def _call_async_method(self, request: Request) -> None:
+    async def _call_async_method(self, request: Request, dispatcher_task: asyncio.Task[None]) -> None:
         try:
             with self._enter_interceptors(request):
                 request.record_result(await self._start_method(request))
@@ -66,7 +68,7 @@ class HostedObject:
             if is_exit_request(error):
                 raise
         finally:
-            if request.has_started and is_task_interrupted():
+            if request.has_started and is_task_interrupted(dispatcher_task):
                 request.record_interruption()
             request.send_reply()
 

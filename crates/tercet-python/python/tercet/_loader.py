@@ -38,14 +38,14 @@ class ObjectLoader:
         with _report_exception(request):
             self._send_object(request, contextvars.Context().run(self._load, self._node, request.key))
 
-    async def run_async_load(self, request: LoadRequest) -> None:
+    async def run_async_load(self, request: LoadRequest, dispatcher_task: asyncio.Task[None]) -> None:
         """The task that runs the coroutine must have no context variables."""
         with _report_exception(request):
             set_variables(self._variables)
             try:
                 target = await self._load(self._node, request.key)
             finally:
-                if is_task_interrupted():
+                if is_task_interrupted(dispatcher_task):
                     request.record_interruption()
             self._send_object(request, target)
 

@@ -11,6 +11,10 @@ from tercet._native import Save
 
 _WAIT_FOR_CODE = asyncio.tasks.wait_for.__code__
 
+_CancellationCounts = Mapping[asyncio.Task[Any], int]
+# Each entry lasts for one iteration of its loop.
+_cached_counts = weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _CancellationCounts]()
+
 
 class _Cancellation:
     """The requests to cancel `task`, beyond the first `earlier_count`, which have not raised `CancelledError` in it."""
@@ -70,11 +74,25 @@ def prepare_task(save: Save) -> None:
     if task is None or task.get_coro() is not cast(object, save) or isinstance(task.cancel, partial):
         return
     task.cancel = partial(_cancel_task, weakref.ref(task))  # type: ignore[method-assign]
+    task.add_done_callback(_restore_cancel)
     if sys.version_info < (3, 12):  # `wait_for` runs `save` as a task, and keeps its result only if that is done.
-        counts = weakref.WeakKeyDictionary(
-            {other: other.cancelling() for other in asyncio.all_tasks() if other.cancelling()}
-        )
+        counts = _count_cancellations(task.get_loop())
         task.done = partial(_is_task_done, save, weakref.ref(task), counts)  # type: ignore[method-assign]
+
+
+def _count_cancellations(loop: asyncio.AbstractEventLoop) -> _CancellationCounts:
+    """Lists the tasks only once for all those that are ready to start, as in a `gather` of many saves."""
+    if (counts := _cached_counts.get(loop)) is None:
+        counts = _cached_counts[loop] = weakref.WeakKeyDictionary(
+            {task: task.cancelling() for task in asyncio.all_tasks(loop) if task.cancelling()}
+        )
+        loop.call_soon(_cached_counts.pop, loop)
+    return counts
+
+
+def _restore_cancel(task: asyncio.Task[Any]) -> None:
+    """Spares a later `cancel` the search for the tasks that await `task`, once those have got its result."""
+    task.get_loop().call_soon(delattr, task, "cancel")
 
 
 def _cancel_wakeup(
@@ -104,7 +122,7 @@ def _cancel_task(task_reference: weakref.ref[asyncio.Task[Any]], msg: object = N
 
 
 def _is_task_done(
-    save: Save, task_reference: weakref.ref[asyncio.Task[Any]], earlier_counts: Mapping[asyncio.Task[Any], int]
+    save: Save, task_reference: weakref.ref[asyncio.Task[Any]], earlier_counts: _CancellationCounts
 ) -> bool:
     """Replaces `Task.done`. For a cancelled `wait_for`, it stops `save`, or makes `Task.result` block for it.
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rustix::fs::OFlags;
 
-use super::report_socket;
+use super::system::{report_socket, report_unlock};
 use crate::disk::Directory;
 
 pub(super) const LOCK_FILE: &str = "lock";
@@ -23,9 +23,8 @@ pub(super) struct DirectoryLock {
 impl DirectoryLock {
     /// Returns `None` while another node has the lock.
     pub fn acquire(directory: Directory) -> io::Result<Option<Self>> {
-        report_socket(directory.as_file());
         let file = directory.open_file(LOCK_FILE, OFlags::WRONLY | OFlags::CREATE, 0o600)?;
-        report_socket(&file);
+        [directory.as_file(), &file].into_iter().for_each(report_socket);
         let lock = Self { directory: directory.into(), file, process_id: std::process::id() };
         Ok(lock.try_lock()?.then_some(lock))
     }
@@ -36,6 +35,7 @@ impl Drop for DirectoryLock {
     fn drop(&mut self) {
         if self.process_id == std::process::id() {
             self.unlock();
+            [self.directory.as_file(), &self.file].into_iter().for_each(report_unlock);
         }
     }
 }

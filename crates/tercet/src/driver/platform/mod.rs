@@ -30,8 +30,8 @@ use tokio::time::Instant;
 
 pub(crate) use self::interfaces::list_interface_ips;
 pub(crate) use self::state_directory::read_state_file;
-pub use self::system::observe_sockets;
 pub(crate) use self::system::{System, adopt_sockets, report_socket};
+pub use self::system::{observe_sockets, observe_unlocks};
 use crate::Config;
 
 /// A future that can be spawned.

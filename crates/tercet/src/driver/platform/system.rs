@@ -35,6 +35,18 @@ pub(crate) fn report_socket(socket: &impl AsFd) {
     SOCKET_OBSERVER.get().inspect(|observer| observer(socket.as_fd()));
 }
 
+static UNLOCK_OBSERVER: OnceLock<fn(BorrowedFd<'_>)> = OnceLock::new();
+
+/// Calls `observer` before a lock that [`observe_sockets`] has reported is closed. Unlike a socket's, its inode can be reused.
+#[doc(hidden)]
+pub fn observe_unlocks(observer: fn(BorrowedFd<'_>)) {
+    _ = UNLOCK_OBSERVER.set(observer);
+}
+
+pub(super) fn report_unlock(file: &impl AsFd) {
+    UNLOCK_OBSERVER.get().inspect(|observer| observer(file.as_fd()));
+}
+
 #[derive(Debug)]
 pub(crate) struct System {
     descriptor_limit: usize,
