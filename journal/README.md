@@ -52,6 +52,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [call-heuristics](decisions/handoffs/call-heuristics.md) | Three of thirteen heuristics of calls and gifts earned nothing. |
 | [call-options](decisions/handoffs/call-options.md) | A call is queued before its options are set, which the protocol must tolerate. |
 | [call-terms](decisions/handoffs/call-terms.md) | `CallTerms` holds the state of a call at both ends, and one test enumerates its 189 states. It removes seven booleans and every use of the flags outside the frame, but the source has grown by 218 lines. |
+| [calls-of-an-ended-caller](decisions/handoffs/calls-of-an-ended-caller.md) | A callee stops the first reference's queue while detached pipelined calls move to a third node, and truncates it if the caller ends first. A detached call passes an expired one only by its caller's decision, which is now sent in advance. |
 | [certificate-groups](decisions/handoffs/certificate-groups.md) | A message's certificates for one host share their common fields and one `Redeem` frame, but each keeps its own MAC. With the other changes below, a job with ten references on each of 400 shards takes a fifth less time. Jobs with one reference on each shard gain nothing, and every target is missed. |
 | [closed-ports](decisions/handoffs/closed-ports.md) | A closed port makes a peer suspect and ends waiting calls, but no confirmed reference. |
 | [cores-of-a-giver](decisions/handoffs/cores-of-a-giver.md) | Passing the partition's lock on between two datagrams, and dialling from all partitions, let four cores send 2 to 2.5 times the assignments of one. With 32 gifts in each, four cores were slower than one until idle references published their fences. They now make 1.7 times the handoffs of one; the target is 3. |
@@ -265,6 +266,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [cancellation-after-break](bugs/call-state/cancellation-after-break.md) | Handlers were never cancelled, and a call outlasted its broken reference |
 | [cancellation-in-first-poll](bugs/call-state/cancellation-in-first-poll.md) | A handler saw no cancellation before its first `await` |
 | [cancelled-call-skipped](bugs/call-state/cancelled-call-skipped.md) | A call that `asyncio.wait_for` had abandoned was skipped in silence |
+| [detached-behind-expired-call](bugs/call-state/detached-behind-expired-call.md) | A killed caller's detached call never ran behind an awaited call that had expired |
 | [detached-calls-at-shutdown](bugs/call-state/detached-calls-at-shutdown.md) | A shutdown discarded detached calls, and reported clean |
 | [detached-first-message](bugs/call-state/detached-first-message.md) | A call that was detached just after it was sent broke its reference after a short pause |
 | [dropped-nested-call](bugs/call-state/dropped-nested-call.md) | Later calls do not depend on a dropped, pipelined call of `with_context` |
@@ -276,8 +278,12 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [nested-stream-hang](bugs/call-state/nested-stream-hang.md) | A nested call's result stream ignored the handler's cancellation |
 | [onward-gift-behind-unopened-credit](bugs/call-state/onward-gift-behind-unopened-credit.md) | An onward gift timed out behind 33 KB of calls, without a fault |
 | [pipeline-of-ended-session](bugs/call-state/pipeline-of-ended-session.md) | A host discards the detached pipelined calls of an ended session |
+| [pipeline-to-third-node](bugs/call-state/pipeline-to-third-node.md) | `commit` ran without the detached writes that were pipelined to a third node |
 | [pipeline-with-context](bugs/call-state/pipeline-with-context.md) | Pipelining under `with_context` always failed |
 | [pipelined-retry](bugs/call-state/pipelined-retry.md) | `ReplicaSet::call` repeated calls that had run |
+| [prerequisite-of-gift](bugs/call-state/prerequisite-of-gift.md) | A handler's gift worked although its dropped pipelined call was not executed |
+| [prerequisites-at-old-host](bugs/call-state/prerequisites-at-old-host.md) | A host of 0.3.0 ran calls behind a refused nested call |
+| [publication-beside-refusal](bugs/call-state/publication-beside-refusal.md) | A lookup overtook the calls before its publication |
 | [shed-detached-call](bugs/call-state/shed-detached-call.md) | A starved host refused a call that had been detached |
 | [socket-wait-reported-as-fence](bugs/call-state/socket-wait-reported-as-fence.md) | A first call's wait in the host's socket was reported as the fence |
 
@@ -288,15 +294,19 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [certificate-of-cut-giver](bugs/certificates-drain/certificate-of-cut-giver.md) | A certificate from a partition ended with its giver's restart |
 | [drain-giver-idle](bugs/certificates-drain/drain-giver-idle.md) | A drain ended while a certificate was live |
 | [evicted-certificate](bugs/certificates-drain/evicted-certificate.md) | A certificate survived the eviction of its giver |
+| [evicted-during-handshake](bugs/certificates-drain/evicted-during-handshake.md) | A banned and evicted peer kept a session |
 | [expired-gift-starts](bugs/certificates-drain/expired-gift-starts.md) | Calls started after their gift's lifetime |
+| [expired-sibling](bugs/certificates-drain/expired-sibling.md) | An expired certificate failed newer ones behind an introduction filter |
 | [gift-after-paused-handshake](bugs/certificates-drain/gift-after-paused-handshake.md) | A gift ended early if its giver had read its host's clock late |
 | [gift-to-itself](bugs/certificates-drain/gift-to-itself.md) | An admitted worker was refused when it passed its gift to its own object |
 | [handoff-after-shutdown](bugs/certificates-drain/handoff-after-shutdown.md) | A handoff and a local call outlived their node |
 | [interrupted-handler-at-exit](bugs/certificates-drain/interrupted-handler-at-exit.md) | One interrupted handler loses its object's buffered writes |
 | [late-lifetime](bugs/certificates-drain/late-lifetime.md) | A gift outlived its grant while it waited at its giver |
 | [objects-at-shutdown](bugs/certificates-drain/objects-at-shutdown.md) | `shutdown` returned before the objects were dropped |
+| [promise-behind-filter](bugs/certificates-drain/promise-behind-filter.md) | The gift of a pipelined reference failed at the callee's peer filter |
 | [promise-gift-after-shutdown](bugs/certificates-drain/promise-gift-after-shutdown.md) | The gift of a resolved promise failed after its giver's clean shutdown |
 | [promise-gift-without-linger](bugs/certificates-drain/promise-gift-without-linger.md) | The gift of a promise failed if its giver closed an idle session at once |
+| [returned-class](bugs/certificates-drain/returned-class.md) | A caller of the class `default` got another's class |
 | [revoked-certificate](bugs/certificates-drain/revoked-certificate.md) | A drain waited for a revoked certificate |
 | [shutdown-paused-caller](bugs/certificates-drain/shutdown-paused-caller.md) | A drain and a shutdown discarded replies, and reported clean |
 | [stale-time-of-a-signer](bugs/certificates-drain/stale-time-of-a-signer.md) | A shared gift outlived its grant by a pause of its sender |
@@ -404,6 +414,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [session-lockout](bugs/driver-starvation/session-lockout.md) | A starved host accepted no session, and stalled its gifts |
 | [stalled-gifts](bugs/driver-starvation/stalled-gifts.md) | A starved host delays the first calls of gifts (partly open) |
 | [stampede-behind-a-network-queue](bugs/driver-starvation/stampede-behind-a-network-queue.md) | A stampede's late calls fail behind a long network queue |
+| [start-in-another-class](bugs/driver-starvation/start-in-another-class.md) | A gift of another traffic class panicked the driver |
 | [starved-run-queue](bugs/driver-starvation/starved-run-queue.md) | A starved process did not count its driver's wait in the run queue |
 | [starved-timers](bugs/driver-starvation/starved-timers.md) | A backlog of blocking handlers stopped all timers |
 | [stopped-thread](bugs/driver-starvation/stopped-thread.md) | A wait panicked after its node's runtime had ended |
@@ -511,13 +522,17 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [copied-containers](bugs/payload-memory/copied-containers.md) | The copies of containers in Python results had no limit |
 | [cycles-between-pools](bugs/payload-memory/cycles-between-pools.md) | Queued calls hold the memory that their predecessors need |
 | [dead-uploaders](bugs/payload-memory/dead-uploaders.md) | Peers that stopped during their large calls stalled every other large call |
+| [detached-behind-reservation](bugs/payload-memory/detached-behind-reservation.md) | A killed caller's detached call never ran behind calls that waited in `reserve_result` |
 | [detached-call-behind-results](bugs/payload-memory/detached-call-behind-results.md) | A killed caller's detached call never ran behind large results |
+| [gift-behind-reservation](bugs/payload-memory/gift-behind-reservation.md) | A gift waited for the other reservations of its giver |
 | [gift-behind-results](bugs/payload-memory/gift-behind-results.md) | A gift waited for its giver's Python results |
 | [gift-behind-running-handlers](bugs/payload-memory/gift-behind-running-handlers.md) | A gift waited too long for its giver's handlers, or lifted their limit |
 | [large-call-behind-stream](bugs/payload-memory/large-call-behind-stream.md) | A large call was never sent beside a concurrent call |
 | [local-deadlock](bugs/payload-memory/local-deadlock.md) | Nested local calls deadlocked on their credit |
+| [medium-results-of-killed-callers](bugs/payload-memory/medium-results-of-killed-callers.md) | Killed callers kept 883 MiB in results of 60 KB |
 | [memory-deadlock](bugs/payload-memory/memory-deadlock.md) | Large payloads waited for each other's memory |
 | [memory-wait-ends-early](bugs/payload-memory/memory-wait-ends-early.md) | A large call that waited for memory was refused after 30 s, whatever its timeout |
+| [nested-reservations](bugs/payload-memory/nested-reservations.md) | Reservations deadlocked with those of nested calls |
 | [nested-result-deadlock](bugs/payload-memory/nested-result-deadlock.md) | Running calls and their nested results waited for each other's memory |
 | [one-way-callers-memory](bugs/payload-memory/one-way-callers-memory.md) | Callers that received nothing kept a host's memory full |
 | [overdraft-closes-others](bugs/payload-memory/overdraft-closes-others.md) | A full node closed a healthy session |
@@ -673,6 +688,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Symptom |
 |---|---|
+| [callback-in-another-session](bugs/silent-giver/callback-in-another-session.md) | A gift waited for a call to its paused giver through a URI |
 | [detach-hides-silent-giver](bugs/silent-giver/detach-hides-silent-giver.md) | `detach()` returned `Ok` for a call that the library had cancelled |
 | [early-timeout-of-silent-giver](bugs/silent-giver/early-timeout-of-silent-giver.md) | A call with a timeout of 30 s ended as `Timeout` with 5 s |
 | [paused-giver-result](bugs/silent-giver/paused-giver-result.md) | A paused giver got the early result of its cancelled handler as `Ok` |
@@ -805,6 +821,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [expired-large-call](bugs/timeouts/expired-large-call.md) | A paused host started a large call after its deadline |
 | [expired-stream-call](bugs/timeouts/expired-stream-call.md) | A call with a stream started long after its timeout |
 | [expired-unsent-call](bugs/timeouts/expired-unsent-call.md) | A call that expired unsent before a gift ran late |
+| [ignored-progress](bugs/timeouts/ignored-progress.md) | Calls timed out although their handlers reported progress |
 | [joined-relay](bugs/timeouts/joined-relay.md) | A Python relay of two streams timed out while its reader made progress |
 | [late-nested-stream](bugs/timeouts/late-nested-stream.md) | The stream of a late nested call keeps a short timeout |
 | [lazy-gift-of-slow-promise](bugs/timeouts/lazy-gift-of-slow-promise.md) | The unused lazy gift of a promise fails if the promise takes over 10 s (open) |
@@ -813,6 +830,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [ok-with-failed-pipeline](bugs/timeouts/ok-with-failed-pipeline.md) | A call returned `Ok` although its pipeline had failed |
 | [paced-relay](bugs/timeouts/paced-relay.md) | A relay that produced slowly timed out upstream |
 | [partial-result-at-deadline](bugs/timeouts/partial-result-at-deadline.md) | A handler that stops at its deadline can return its partial result as `Ok` |
+| [phase-of-session-limit](bugs/timeouts/phase-of-session-limit.md) | A wait for a session's limit was reported as `queue` or `handler` |
 | [pipeline-of-waiting-call](bugs/timeouts/pipeline-of-waiting-call.md) | Detached calls on a pipelined reference were discarded while its call still waited |
 | [queued-in-partition](bugs/timeouts/queued-in-partition.md) | A partition of 25 s failed queued downloads |
 | [reader-that-blocks-its-thread](bugs/timeouts/reader-that-blocks-its-thread.md) | A stream timed out while its reader blocked between messages |

@@ -371,7 +371,10 @@ impl UntypedCall {
             state.endpoint.call(id).mark_error_read();
         }
         drop(state);
-        let Ok((outcome, call_timings)) = outcome else { return Poll::Pending };
+        let Ok((outcome, call_timings)) = outcome else {
+            crate::driver::record_pending_call();
+            return Poll::Pending;
+        };
         (self.stage, *timings) = (Stage::Ended, call_timings);
         self.observation.iter().for_each(|observation| observation.record_timings(timings));
         Poll::Ready(outcome.map(|message| Received::new(&self.node, message).with_parent(self.parent.as_ref())))

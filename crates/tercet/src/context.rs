@@ -87,7 +87,7 @@ impl Context {
     /// Call it before the method takes a lock or builds a large result. The node then never suspends the handler, does not
     /// exceed `max_buffered_bytes` for its result, and discards that result for a silent caller only if another caller needs
     /// its memory. A caller's reservations share `max_buffered_bytes_per_peer`, so do not hold one while you wait for another
-    /// of its calls.
+    /// of its calls. A handler that awaits a nested call for 0.5 s loses its reservation if another one waits.
     ///
     /// It fails if `byte_count` exceeds `max_message_bytes`, and if the wait must end without memory: the call is cancelled,
     /// its session has ended, or a gift or a detached call waits behind a caller that reads nothing. The method may still
@@ -202,6 +202,10 @@ impl CallLifetime {
     pub(crate) fn has_ended(&self) -> bool {
         let CallStatus { deadline, is_cancelled } = self.get_status();
         is_cancelled || deadline.is_some_and(|deadline| deadline <= tokio::time::Instant::now().into_std())
+    }
+
+    pub(crate) fn has_nested_calls(&self) -> bool {
+        !self.0.nested_calls.lock().is_empty()
     }
 
     pub(crate) fn lock_prerequisites(&self) -> MutexGuard<'_, PrerequisiteTable> {

@@ -147,20 +147,24 @@ impl Reference {
 
     /// Fails if no gift can be made of this clone.
     pub(crate) fn check_grant(&self) -> Result<(), ReferenceError> {
-        let ReferenceOptions { parent, grant_error, .. } = self.options();
-        if let Some(parent) = parent {
-            let (_, prerequisites) = parent.lock_prerequisites().start_call(self.node().shared(), self.id());
-            if prerequisites.iter().any(Prerequisite::is_dropped) {
-                return Err(ReferenceError::CallDropped);
-            }
+        if self.list_prerequisites().is_some_and(|prerequisites| prerequisites.iter().any(Prerequisite::is_dropped)) {
+            return Err(ReferenceError::CallDropped);
         }
-        grant_error.as_deref().cloned().map_or(Ok(()), Err)
+        self.options().grant_error.as_deref().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Returns the dropped, pipelined calls of this clone's handler that a gift requires, if there are any.
+    #[inline]
+    fn list_prerequisites(&self) -> Option<Vec<Prerequisite>> {
+        let mut table = self.options().parent.as_ref()?.lock_prerequisites();
+        Some(table.start_call(self.node().shared(), self.id()).1).filter(|prerequisites| !prerequisites.is_empty())
     }
 
     pub(crate) fn to_gift(&self) -> Gift {
         let ReferenceOptions { grant, revokers, is_lazy, classes, .. } = self.options();
         let revokers = revokers.iter().map(|revoker| revoker.0.id).collect();
-        Gift { reference: self.id(), grant: grant.clone(), revokers, is_lazy: *is_lazy, classes: classes.clone() }
+        let (classes, prerequisites) = (classes.clone(), self.list_prerequisites().map(Box::new));
+        Gift { reference: self.id(), grant: grant.clone(), revokers, is_lazy: *is_lazy, classes, prerequisites }
     }
 
     /// Counts a gift, and returns the source that may be able to make it. It can take the partition's lock.

@@ -35,6 +35,8 @@ pub(crate) struct Shared {
     pub runtime: Executor,
     /// Whether the result of some handler may have to wait for room.
     pub has_reply_backlog: AtomicBool,
+    /// A handler of this partition has called `reserve_result`.
+    pub has_reservations: AtomicBool,
     /// Whether the driver's iterations are too slow for the timeouts of calls.
     pub is_starved: AtomicBool,
     /// The drivers that were replaced in user code, and have not returned yet.
@@ -109,6 +111,7 @@ impl Shared {
                 settings: settings.clone(),
                 runtime: runtime.clone(),
                 has_reply_backlog: AtomicBool::default(),
+                has_reservations: AtomicBool::default(),
                 is_starved: AtomicBool::default(),
                 blocked_driver_count: AtomicUsize::default(),
                 running_destructors: watch::Sender::new(()),

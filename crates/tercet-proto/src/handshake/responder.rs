@@ -58,6 +58,9 @@ pub(crate) struct Responder {
     resumptions: VecDeque<HandshakeJob>,
     /// The handshakes with a valid credential.
     progress: HashMap<Fingerprint, Progress>,
+    /// The initiators of the authorized jobs that have not finished. An eviction removes them, since their peer filter may have
+    /// decided before it.
+    jobs: HashMap<Fingerprint, NodeId>,
     /// The pre-shared keys of nodes whose first message was forged, as the thief of a certificate can. Further
     /// forgeries are then recognized on arrival, without public-key work, and take none of that node's slots.
     impersonated_nodes: HashMap<NodeId, Secret>,
@@ -248,13 +251,14 @@ impl Responder {
         if context.shared.node.lock_filter().is_none() {
             let (id, node) = (context.generate_session_id(), &*context.shared.node);
             let result = answer(&attempt, node, node.create_parameters(context.now, id));
-            return self.finish_job(context, &attempt, result);
+            return self.apply_result(context, &attempt, result);
         }
         if attempt.authorization.is_some() {
             self.progress.insert(attempt.fingerprint, Progress::Pending(None));
         }
         attempt.source.connection.inspect(|&id| context.pool.mark_authorized(context.now, id));
-        self.resumptions.push_back(create_job(context, attempt, answer));
+        let job = self.create_job(context, attempt, answer);
+        self.resumptions.push_back(job);
     }
 
     fn is_known_forgery(&self, context: &Context, attempt: &Attempt) -> bool {
@@ -315,16 +319,56 @@ impl Responder {
         self.resumptions.pop_front().or_else(|| match self.admission.poll(context)? {
             (attempt, Some(message)) => {
                 let answer = prepare_resumption(context, *message);
-                Some(create_job(context, attempt, answer).mark_short())
+                Some(self.create_job(context, attempt, answer).mark_short())
             }
             (attempt, None) => {
                 let compute_key = context.shared.take_ephemeral_key();
-                Some(create_job(context, attempt, |attempt, node, local| attempt.answer_full(node, local, compute_key)))
+                Some(
+                    self.create_job(context, attempt, |attempt, node, local| {
+                        attempt.answer_full(node, local, compute_key)
+                    }),
+                )
             }
         })
     }
 
+    /// `answer` receives this node's parameters for the new session.
+    fn create_job(
+        &mut self,
+        context: &mut Context,
+        attempt: Attempt,
+        answer: impl FnOnce(&Attempt, &LocalNode, Parameters) -> Result<Agreement, Rejection> + Send + Sync + 'static,
+    ) -> HandshakeJob {
+        if attempt.authorization.is_some() {
+            self.jobs.insert(attempt.fingerprint, attempt.message.initiator);
+        }
+        let (id, now, node) = (context.generate_session_id(), context.now, context.shared.node.clone());
+        HandshakeJob::new(true, move || {
+            let result = answer(&attempt, &node, node.create_parameters(now, id));
+            JobOutput::Incoming(attempt, result)
+        })
+    }
+
+    /// Discards the handshakes of `peer` that may have passed the peer filter. Their repetitions are filtered again.
+    pub fn evict(&mut self, peer: NodeId) {
+        self.jobs.retain(|_, initiator| *initiator != peer);
+        self.half_open.retain(|_, (_, agreement)| {
+            if agreement.node_id == peer {
+                self.progress.remove(&Fingerprint::new(peer, agreement.remote.session));
+            }
+            agreement.node_id != peer
+        });
+    }
+
     pub fn finish_job(&mut self, context: &mut Context, attempt: &Attempt, result: Result<Agreement, Rejection>) {
+        if attempt.authorization.is_some() && self.jobs.remove(&attempt.fingerprint).is_none() {
+            self.progress.remove(&attempt.fingerprint);
+            return discard_message(context, attempt.source);
+        }
+        self.apply_result(context, attempt, result);
+    }
+
+    fn apply_result(&mut self, context: &mut Context, attempt: &Attempt, result: Result<Agreement, Rejection>) {
         let (source, initiator, length) = (attempt.source, attempt.message.initiator, attempt.message.len());
         match result {
             Ok(mut agreement) => {
@@ -393,19 +437,6 @@ fn prepare_resumption(
 ) -> impl FnOnce(&Attempt, &LocalNode, Parameters) -> Result<Agreement, Rejection> + use<> {
     let nonce = context.shared.entropy.generate_bytes();
     move |attempt, node, local| attempt.answer_message(node, local, message, &nonce, None)
-}
-
-/// `answer` receives this node's parameters for the new session.
-fn create_job(
-    context: &mut Context,
-    attempt: Attempt,
-    answer: impl FnOnce(&Attempt, &LocalNode, Parameters) -> Result<Agreement, Rejection> + Send + Sync + 'static,
-) -> HandshakeJob {
-    let (id, now, node) = (context.generate_session_id(), context.now, context.shared.node.clone());
-    HandshakeJob::new(true, move || {
-        let result = answer(&attempt, &node, node.create_parameters(now, id));
-        JobOutput::Incoming(attempt, result)
-    })
 }
 
 fn discard_message(context: &mut Context, source: Source) {

@@ -8,7 +8,7 @@ use super::spare::SpareBuffers;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::link::LinkHandle;
 use crate::rpc::ids::{Position, ReferenceNumber};
-use crate::timings::RequestClock;
+use crate::timings::{RequestClock, ThrottleClock};
 use crate::{IncomingMessage, MethodName, StreamId, Time};
 
 /// What the host keeps of a call until it replies.
@@ -25,6 +25,8 @@ pub(super) struct IncomingCall {
     /// Cleared if the first reference of the result is not the promised one.
     pub resolves_promise: bool,
     pub schedule: Schedule,
+    /// Its handler has reported progress too soon after `made_at` for a frame.
+    pub has_deferred_progress: bool,
     pub attachments: Option<Box<Attachments>>,
     pub charge: usize,
 }
@@ -120,7 +122,7 @@ pub(super) struct Calls {
     pub is_starting: bool,
     /// Until this time, that call's executor may have passed its check without having reached the method.
     pub start_grace_end: Time,
-    /// No running call reaches its deadline before this time.
+    /// No running call reaches its deadline, or must report progress, before this time.
     #[default(Time::MAX)]
     pub cancel_at: Time,
     /// The last progress of the export's streams that have ended while calls were queued.
@@ -236,14 +238,19 @@ impl CallQueue {
 
     /// Starts the call that [`Self::peek_startable`] has returned. Returns its method, arguments and metadata.
     #[inline]
-    pub fn start_first(&mut self, schedule: Schedule, now: Time) -> (MethodName, IncomingMessage, Box<[u8]>) {
+    pub fn start_first(
+        &mut self,
+        schedule: Schedule,
+        now: Time,
+        throttle: &ThrottleClock,
+    ) -> (MethodName, IncomingMessage, Box<[u8]>) {
         debug_assert!(self.peek_startable().is_some());
         let QueuedCall { call, message, metadata, prerequisites, .. } = &mut self.calls.queued[0];
         let prerequisites = take(prerequisites);
         if call.terms.starts_timeout_with_handler() {
             call.made_at = now;
         }
-        call.clock.record_start(now);
+        call.clock.record_dispatch(now, throttle);
         let parts = (call.method.clone(), take(message), take(metadata));
         let call =
             IncomingCall { method: take(&mut call.method), attachments: call.attachments.take(), schedule, ..*call };

@@ -173,6 +173,8 @@ define_wire_enum! {
         112 => SelectableClasses(names: ClassNames),
         /// Precedes the `Confirm` of a reference whose class is not the default one. References with equal indexes back off together.
         113 => Class { reference: ReferenceNumber, index: u8 },
+        /// Precedes the first `Confirm` of a host that may refuse the recipient of a promise's certificate.
+        114 => HasPeerFilter,
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::ids::{Fence, ReferenceId, RevokerId};
-use crate::{GiftClasses, Grant, Time};
+use crate::{GiftClasses, Grant, Prerequisite, Time};
 
 /// A reference to pass, with its restrictions. The sender keeps its own handle.
 #[derive(Clone, Debug)]
@@ -18,11 +18,20 @@ pub struct Gift {
     pub is_lazy: bool,
     /// Absent if the gift inherits its traffic class.
     pub classes: Option<Arc<GiftClasses>>,
+    /// The earlier calls on `reference` without which the gift fails, even if their errors count as read.
+    pub prerequisites: Option<Box<Vec<Prerequisite>>>,
 }
 
 impl From<ReferenceId> for Gift {
     fn from(reference: ReferenceId) -> Self {
-        Self { reference, grant: Grant::new(), revokers: Vec::new(), is_lazy: false, classes: None }
+        Self {
+            reference,
+            grant: Grant::new(),
+            revokers: Vec::new(),
+            is_lazy: false,
+            classes: None,
+            prerequisites: None,
+        }
     }
 }
 

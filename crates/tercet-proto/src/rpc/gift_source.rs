@@ -60,7 +60,7 @@ impl GiftSource {
     /// Like [`Endpoint::lend_gift`](crate::Endpoint::lend_gift), which is needed if this returns `None`. The caller must
     /// hold a handle to `gift.reference`, which must be this source's. `sender` is the index of the sending partition.
     pub fn lend_gift(self: &Arc<Self>, gift: Gift, sender: usize, now: Time) -> Option<ForeignGift> {
-        if !gift.revokers.is_empty() || gift.grant.check_size().is_err() {
+        if !gift.revokers.is_empty() || gift.prerequisites.is_some() || gift.grant.check_size().is_err() {
             return None;
         }
         let mut state = lock(&self.state);

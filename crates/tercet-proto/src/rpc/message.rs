@@ -64,7 +64,7 @@ define_wire_enum! {
 }
 
 impl<'a> Payload<'a> {
-    /// A payload of medium size takes a channel only if it must wait for a transfer scheduler.
+    /// A payload of medium size takes a channel only if `admit_message` refuses it, as a transfer scheduler can.
     #[inline]
     pub fn new(bytes: &'a [u8], admit_message: impl FnOnce(usize) -> bool) -> Self {
         let length = bytes.len();

@@ -2,6 +2,8 @@
 //!
 //! Detaching that call would break the reference for all of its users. Here the host refuses only the calls that name it.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use crate::rpc::ids::Position;
@@ -15,12 +17,14 @@ struct State {
     position: Position,
     /// Set when the call ends.
     is_dropped: OnceLock<bool>,
+    /// The call has a dependency release, so the host no longer fails the gifts behind it.
+    is_released: AtomicBool,
 }
 
 impl Prerequisite {
     /// Returns the prerequisite of a call that is known not to be executed.
     pub fn create_dropped() -> Self {
-        Self(Arc::new(State { position: Position(0), is_dropped: true.into() }))
+        Self(Arc::new(State { position: Position(0), is_dropped: true.into(), is_released: true.into() }))
     }
 
     /// Whether the call is known not to be executed.
@@ -34,7 +38,20 @@ impl Prerequisite {
     }
 
     pub(super) fn new(position: Position) -> Self {
-        Self(Arc::new(State { position, is_dropped: OnceLock::new() }))
+        Self(Arc::new(State { position, is_dropped: OnceLock::new(), is_released: false.into() }))
+    }
+
+    pub(super) fn get_position(&self) -> Position {
+        self.0.position
+    }
+
+    /// Whether a gift that is fenced now runs only if the call has. It needs the lock of the call's partition.
+    pub(super) fn is_covered_by_fence(&self) -> bool {
+        self.0.is_dropped.get().map_or(!self.0.is_released.load(Relaxed), |&is_dropped| !is_dropped)
+    }
+
+    pub(super) fn record_release(&self) {
+        self.0.is_released.store(true, Relaxed);
     }
 
     pub(super) fn record_end(&self, is_dropped: bool) {

@@ -62,6 +62,11 @@ impl Rights {
         self.class.unwrap_or_default()
     }
 
+    /// Selects the current class, even if that is the default one, so that no other is inherited in its place.
+    pub fn pin_class(self) -> Self {
+        Self { class: Some(self.get_class()), ..self }
+    }
+
     /// Checks that the holder of these rights may give a gift of the `selected` class.
     #[inline]
     pub fn check_selection(&self, table: &ClassTable, selected: Option<ClassId>) -> Result<(), ReferenceError> {

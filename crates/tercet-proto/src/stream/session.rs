@@ -232,6 +232,13 @@ impl<T: 'static> Streams<T> {
         }
     }
 
+    /// Restarts the timeout of an incoming stream at both ends, as a read does.
+    pub fn restart_timeout(&mut self, context: &mut StreamContext, id: StreamId) {
+        if let Some((channels, key @ Recv(_))) = self.find(context, id) {
+            channels.progress.record_consumption(key, context.link.now());
+        }
+    }
+
     /// Moves an incoming stream or payload to another traffic class.
     pub fn set_class(&mut self, context: &mut StreamContext, id: StreamId, class: ClassId) {
         if let Some((channels, Recv(channel))) = self.find(context, id) {

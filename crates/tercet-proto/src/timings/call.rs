@@ -4,7 +4,7 @@ use super::TimingPhase::{Admission, Fence, Handler, Network, Queue, Unknown};
 use super::timeline::{Micros, NEVER, Timeline};
 use super::{HandoffClock, Timings};
 use crate::Time;
-use crate::wire::wire_struct;
+use crate::wire::{Malformed, Wire, decode_field};
 
 /// The caller's part.
 #[derive(Default)]
@@ -64,7 +64,7 @@ impl CallClock {
             }
         }
         timeline.advance_to(Admission, self.sent_at);
-        let Some(HostReport { fence_us, queue_us, handler_us }) = self.report else {
+        let Some(HostReport { fence_us, queue_us, handler_us, throttle_us, reservation_us }) = self.report else {
             // The caller knows of a fence from the host's two confirmations.
             if let Some(handoff) = handoff {
                 timeline.advance_to(Unknown, handoff.confirmed_at);
@@ -74,8 +74,11 @@ impl CallClock {
             return timeline.finish(Unknown);
         };
         timeline.reclaim_handshake(fence_us.saturating_add(queue_us).saturating_add(handler_us), NEVER);
-        timeline.advance_by(Handler, handler_us);
-        timeline.advance_by(Queue, queue_us);
+        timeline.advance_by(Handler, handler_us.saturating_sub(reservation_us));
+        timeline.advance_by(Queue, queue_us.saturating_sub(throttle_us));
+        if throttle_us | reservation_us != 0 {
+            timeline.advance_by(Admission, throttle_us.saturating_add(reservation_us));
+        }
         timeline.advance_by(Fence, fence_us);
         timeline.advance_by(Admission, self.payload_admission_us);
         timeline.finish(Network)
@@ -90,12 +93,26 @@ pub(crate) struct RequestClock {
     /// When its export opened, if the call arrived before that.
     opened_at: Micros,
     started_at: Micros,
+    /// The reading of its session's [`ThrottleClock`] at its arrival, and from its start on the difference.
+    throttle_us: u64,
+    reservation_us: u64,
 }
 
 impl RequestClock {
     #[inline]
-    pub fn new(now: Time) -> Self {
-        Self { read_at: now.as_micros(), opened_at: 0, started_at: 0 }
+    pub fn new(now: Time, throttle: &ThrottleClock) -> Self {
+        let throttle_us = throttle.read_micros(now);
+        Self { read_at: now.as_micros(), opened_at: 0, started_at: 0, throttle_us, reservation_us: 0 }
+    }
+
+    /// Records that the call leaves its queue.
+    #[inline]
+    pub fn record_dispatch(&mut self, now: Time, throttle: &ThrottleClock) {
+        (self.started_at, self.throttle_us) = (now.as_micros(), throttle.read_micros(now) - self.throttle_us);
+    }
+
+    pub fn record_reservation_wait(&mut self, since: Time, now: Time) {
+        self.reservation_us += now.as_micros() - since.as_micros();
     }
 
     pub fn record_opening(&mut self, now: Time) {
@@ -113,11 +130,31 @@ impl RequestClock {
     pub fn create_report(&self, arrived_at: Time, now: Time) -> HostReport {
         let arrived_at = arrived_at.as_micros();
         let fence_us = self.opened_at.saturating_sub(arrived_at.max(self.read_at));
-        HostReport {
-            fence_us,
-            queue_us: self.started_at.saturating_sub(arrived_at + fence_us),
-            handler_us: now.as_micros() - self.started_at,
-        }
+        let (queue_us, handler_us) =
+            (self.started_at.saturating_sub(arrived_at + fence_us), now.as_micros() - self.started_at);
+        let (throttle_us, reservation_us) = (self.throttle_us.min(queue_us), self.reservation_us.min(handler_us));
+        HostReport { fence_us, queue_us, handler_us, throttle_us, reservation_us }
+    }
+}
+
+/// The total time for which a session's limits have let no call start.
+#[derive(Default)]
+pub(crate) struct ThrottleClock {
+    total_us: u64,
+    running_since: Option<Micros>,
+}
+
+impl ThrottleClock {
+    pub const ZERO: Self = Self { total_us: 0, running_since: None };
+
+    #[cold]
+    pub fn set_running(&mut self, now: Time, is_running: bool) {
+        (self.total_us, self.running_since) = (self.read_micros(now), is_running.then_some(now.as_micros()));
+    }
+
+    #[inline]
+    fn read_micros(&self, now: Time) -> u64 {
+        self.total_us + self.running_since.map_or(0, |since| now.as_micros() - since)
     }
 }
 
@@ -127,6 +164,29 @@ pub(crate) struct HostReport {
     fence_us: u64,
     queue_us: u64,
     handler_us: u64,
+    /// The part of `queue_us` in which the session's limits have let no call start.
+    throttle_us: u64,
+    /// The part of `handler_us` in which the handler has waited for the memory of its result.
+    reservation_us: u64,
 }
 
-wire_struct!(HostReport { fence_us, queue_us, handler_us });
+/// It ends its frame. The last two fields are absent if both are zero, and in release 0.4.0.
+impl Wire<'_> for HostReport {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.fence_us.encode(output);
+        self.queue_us.encode(output);
+        self.handler_us.encode(output);
+        if self.throttle_us | self.reservation_us != 0 {
+            self.throttle_us.encode(output);
+            self.reservation_us.encode(output);
+        }
+    }
+
+    #[inline]
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        let (fence_us, queue_us, handler_us) = (u64::decode(input)?, u64::decode(input)?, u64::decode(input)?);
+        let (throttle_us, reservation_us) = (decode_field!(input = 0), decode_field!(input = 0));
+        Ok(Self { fence_us, queue_us, handler_us, throttle_us, reservation_us })
+    }
+}

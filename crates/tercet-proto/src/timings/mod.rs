@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-pub(crate) use self::call::{CallClock, HostReport, RequestClock};
+pub(crate) use self::call::{CallClock, HostReport, RequestClock, ThrottleClock};
 pub(crate) use self::handoff::HandoffClock;
 pub(crate) use self::stream::{StreamClocks, StreamReport};
 pub(crate) use self::totals::TimingTable;

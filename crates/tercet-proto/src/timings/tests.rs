@@ -26,7 +26,7 @@ fn limit_the_report_of_a_host_to_the_time_since_the_call_was_sent() {
 #[test]
 fn count_a_first_calls_wait_in_the_socket_as_queue_and_not_as_fence() {
     let [arrived_at, read_at, opened_at, started_at] = [1, 5, 7, 8].map(|seconds| Time::ZERO + seconds * SECOND);
-    let (mut host, mut caller) = (RequestClock::new(read_at), CallClock::new(arrived_at));
+    let (mut host, mut caller) = (RequestClock::new(read_at, &ThrottleClock::ZERO), CallClock::new(arrived_at));
     host.record_opening(opened_at);
     host.record_start(started_at);
     caller.record_transmission(arrived_at);

@@ -64,7 +64,7 @@ pub(super) fn convert_event(state: &mut State, event: Event) -> Option<Notificat
         Event::RequestCancelled(id) => state.handlers.change_status(id, StatusChange::Cancel),
         Event::RequestDeadlineChanged(id, time) => state.handlers.change_status(id, StatusChange::SetDeadline(time)),
         Event::RequestResumed(id) => state.handlers.throttled.resume_handler(id).map(Notification::Wake),
-        Event::ReservationChanged(id) => state.handlers.throttled.end_reservation_wait(id).map(Notification::WakeAll),
+        Event::ReservationChanged(id) => state.handlers.throttled.reservations.end_wait(id).map(Notification::WakeAll),
         Event::StreamReady(id) => state.stream_wakers.remove(&id).map(Notification::Wake),
         Event::ObjectReleased(key) => {
             state.handlers.released_objects.extend(state.objects.remove(key));
@@ -104,7 +104,7 @@ pub(crate) fn deliver_final_events(node: &WeakNode, mut state: StateGuard<'_>) {
     }
     notifications.extend(state.handlers.cancel_all());
     notifications.extend(state.handlers.throttled.resume_all().map(Notification::Wake));
-    notifications.extend(state.handlers.throttled.end_reservation_waits().map(Notification::WakeAll));
+    notifications.extend(state.handlers.throttled.reservations.end_all_waits().map(Notification::WakeAll));
     let mut objects = state.objects.remove_all();
     objects.extend(state.handlers.released_objects.drain(..));
     drop(state);

@@ -15,6 +15,7 @@ use tercet_proto::{MethodName, Request, RequestId, Time, log_limited};
 
 use super::WorkGuard;
 use super::event::Notification;
+use super::reservations::CallWatch;
 use super::throttled::poll_reply_capacity;
 use crate::context::CallLifetime;
 use crate::object::{HandlerFuture, HandlerResult, HostedObject, convert_panic};
@@ -107,12 +108,14 @@ impl SuspendedHandler {
         let (shared, id) = (node.shared(), self.invocation.id);
         let result = {
             let Self { future, invocation, work } = &mut self;
+            let mut call_watch = CallWatch::default();
             let mut result = poll_fn(|context| {
                 if shared.has_reply_backlog.load(Relaxed) {
                     ready!(poll_reply_capacity(&node, id, !invocation.object.defers_start, context.waker()));
                 }
                 let (start, _caller_scope) = (shared.runtime.now(), Caller::new(shared, invocation.caller, id).enter());
-                let result = invocation.poll_handler(&node, future.as_mut().expect("it has not returned"), context);
+                let future = future.as_mut().expect("it has not returned");
+                let result = call_watch.poll_handler(shared, id, || invocation.poll_handler(&node, future, context));
                 invocation.check_duration(&node, start);
                 result
             });
@@ -172,6 +175,7 @@ impl Invocation {
 #[inline]
 fn finish_request(state: &mut State, id: RequestId, result: HandlerResult) -> Option<Box<Attachments>> {
     state.handlers.finish(id);
+    state.handlers.throttled.reservations.record_end(id);
     let (message, attachments) = match result {
         Ok(encoded) => encoded.into_message(&mut state.endpoint),
         Err(error) => {

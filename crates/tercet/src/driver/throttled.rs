@@ -3,19 +3,15 @@
 //! Such a handler may hold a lock of the application. While a handler of another caller waits, they are therefore polled
 //! anyway, one at a time, with memory that the node can spare.
 
-use std::ops::ControlFlow::{Break, Continue};
-use std::pin::pin;
-use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use futures_util::future::select;
 use rustc_hash::FxHashMap;
 use tercet_proto::{Phase, RequestId, Time};
-use tokio::sync::Notify;
 
+use super::reservations::Reservations;
 use crate::node::WeakNode;
-use crate::{Context, LimitError, Node, NodeId};
+use crate::{Node, NodeId};
 
 /// Another caller's handler counts as waiting after this long. It is also the interval between two searches for one.
 const MIN_WAIT: Duration = Duration::from_millis(100);
@@ -31,8 +27,7 @@ pub(super) struct ThrottledHandlers {
     /// Each handler that has started to wait, throttled or not.
     suspended: FxHashMap<RequestId, Suspension>,
     has_task: bool,
-    /// The handlers that wait in [`reserve_result`].
-    reservation_waits: FxHashMap<RequestId, Arc<Notify>>,
+    pub reservations: Reservations,
 }
 
 struct Suspension {
@@ -56,17 +51,6 @@ impl ThrottledHandlers {
     pub fn record_end(&mut self, id: RequestId) {
         self.suspended.remove(&id);
         self.entries.remove(&id);
-        if let Some(wait) = self.end_reservation_wait(id) {
-            wait.notify_waiters();
-        }
-    }
-
-    pub fn end_reservation_wait(&mut self, id: RequestId) -> Option<Arc<Notify>> {
-        self.reservation_waits.remove(&id)
-    }
-
-    pub fn end_reservation_waits(&mut self) -> impl Iterator<Item = Arc<Notify>> {
-        self.reservation_waits.drain().map(|(_, wait)| wait)
     }
 
     pub fn resume_handler(&mut self, id: RequestId) -> Option<Waker> {
@@ -86,7 +70,7 @@ impl ThrottledHandlers {
             if since + MIN_WAIT <= now
                 && !callers.contains(&caller)
                 && !self.entries.contains_key(id)
-                && !self.reservation_waits.contains_key(id)
+                && !self.reservations.is_waiting(*id)
             {
                 callers.push(caller);
             }
@@ -132,24 +116,6 @@ pub(super) fn poll_reply_capacity(node: &Node, id: RequestId, may_hold_locks: bo
         shared.runtime.spawn(poll_for_other_callers(node.downgrade()));
     }
     Poll::Pending
-}
-
-pub(crate) async fn reserve_result(context: &Context, byte_count: usize) -> Result<(), LimitError> {
-    loop {
-        let (id, is_cancelled) = (context.request_id, context.is_cancelled());
-        let attempt = context.node.shared().update(|state| {
-            let may_wait = !is_cancelled && state.endpoint.phase() != Phase::Closed;
-            let waits = &mut state.handlers.throttled.reservation_waits;
-            match state.endpoint.request(id).poll_result_reservation(byte_count, may_wait) {
-                Poll::Ready(result) => Break(result),
-                Poll::Pending => Continue(waits.entry(id).or_default().clone().notified_owned()),
-            }
-        });
-        match attempt {
-            Break(result) => return result,
-            Continue(change) => _ = select(pin!(change), pin!(context.cancelled())).await,
-        }
-    }
 }
 
 /// Runs while the partition of `node` has throttled handlers.

@@ -305,6 +305,20 @@ fn value_in_a_buffered_argument_has_the_limit_of_any_other() {
     }
 }
 
+/// K492.
+#[test]
+#[should_panic(expected = "the argument was accepted")]
+fn foreign_value_in_a_buffered_argument_has_the_limit_of_any_other() {
+    #[derive(Deserialize)]
+    struct Flattened {
+        #[serde(flatten)]
+        _fields: serde_json::Value,
+    }
+
+    let payload = encode(&BTreeMap::from([("items", vec![7_u8; 33 << 18])]));
+    assert!(decode_arguments::<Flattened>(payload, 0).is_err(), "the argument was accepted");
+}
+
 #[test]
 fn value_in_an_untagged_argument_counts_once() {
     #[derive(Deserialize)]

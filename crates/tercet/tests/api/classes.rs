@@ -14,6 +14,7 @@ trait Shard {
     async fn wait_for_permit(&self);
     async fn create_child(&self, context: Context) -> ShardRef;
     async fn copy_stream(&self, data: ByteStream) -> ByteStream;
+    async fn return_gift(&self, gift: ShardRef) -> ShardRef;
 }
 
 #[derive(Clone)]
@@ -41,6 +42,11 @@ impl Shard for ShardServer {
     async fn copy_stream(&self, data: ByteStream) -> ByteStream {
         ByteStream::from_reader(std::io::Cursor::new(read_to_end(data).await.unwrap()))
     }
+
+    async fn return_gift(&self, gift: ShardRef) -> ShardRef {
+        gift.ready().await.unwrap();
+        gift
+    }
 }
 
 struct Fixture {
@@ -55,8 +61,12 @@ struct Fixture {
 
 impl Fixture {
     async fn start(masked_features: Features) -> Self {
-        let config = Config::from_toml("traffic_classes = { interactive = 8, default = 2, batch = 1, control = 16 }");
-        let host = start_node_with(Config { masked_features, ..config.unwrap() }).await;
+        Self::start_with(Config { masked_features, ..Config::default() }).await
+    }
+
+    async fn start_with(config: Config) -> Self {
+        let classes = Config::from_toml("traffic_classes = { interactive = 8, default = 2, batch = 1, control = 16 }");
+        let host = start_node_with(Config { traffic_classes: classes.unwrap().traffic_classes, ..config }).await;
         let server = ShardServer { permits: Semaphore::new(0).into(), classes: Arc::default() };
         let (object, scheduler) = (ShardRef::new(&host, server.clone()), start_node().await);
         let shard = connect(&scheduler, &host, &object.allow_classes(["interactive", "batch"])).await;
@@ -220,4 +230,22 @@ async fn work_after_the_first_wait_is_shared_by_weight() {
     let batch = connect(&scheduler, &host, &object.select_class("batch")).await;
     let (step_count, _) = tokio::try_join!(interactive.run_steps(), batch.run_steps()).unwrap();
     assert!(step_count > 700, "the classes have shared the thread equally: step_count={step_count}");
+}
+
+#[tokio::test]
+async fn returned_reference_has_the_default_class_of_the_called_one() {
+    let Fixture { shard, .. } = &Fixture::start(Features::empty()).await;
+    let result = shard.return_gift(shard.select_class("interactive")).await.unwrap();
+    assert_eq!(result.get_class().await.unwrap(), "default");
+}
+
+#[tokio::test]
+async fn call_that_a_gift_awaits_counts_in_its_own_class() {
+    let fixture = Fixture::start_with(Config { max_concurrent_calls_per_peer: 1, ..Config::default() }).await;
+    let children = [fixture.shard.create_child().await.unwrap(), fixture.shard.create_child().await.unwrap()];
+    // The session has no room, and a call of the default class is ready when the call before the gift must start.
+    let _calls = (children[0].wait_for_permit(), children[1].get_class());
+    fixture.shard.get_class().detach().unwrap();
+    let gift = fixture.give(&fixture.shard.select_class("interactive")).await;
+    assert_eq!(gift.get_class().await.unwrap(), "interactive");
 }

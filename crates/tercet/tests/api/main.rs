@@ -24,6 +24,7 @@ mod pipelining;
 mod reconnection;
 mod relays;
 mod replicas;
+mod reservations;
 mod scheduling;
 mod streams;
 mod support;

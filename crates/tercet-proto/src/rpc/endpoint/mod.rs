@@ -498,6 +498,7 @@ impl Endpoint {
 
     /// Ends every session with a node and voids its unredeemed certificates. Returns the number of sessions.
     pub fn evict(&mut self, node_id: NodeId) -> usize {
+        self.0.transport.borrow_handshakes().1.evict(node_id);
         let keys: Vec<_> = self.0.sessions.find_live(node_id).map(|(key, _)| key).collect();
         for &key in &keys {
             log_limited!(INFO, peer = %node_id, "evicted a session");

@@ -99,6 +99,13 @@ impl RequestHandle<'_> {
         poll.unwrap_or(Poll::Ready(Ok(())))
     }
 
+    /// Gives up the call's reservation if another may wait for its memory. Its result is then treated like any other.
+    pub fn yield_result_reservation(&mut self) {
+        self.partition.update_session(self.id.session, |ActiveSession { dispatcher, context, .. }| {
+            dispatcher.throttle.yield_reservation(context, self.id.call)
+        });
+    }
+
     /// Whether [`RequestHandle::poll_result_reservation`] has succeeded.
     pub fn has_result_reservation(&mut self) -> bool {
         let RequestId { session, call } = self.id;
@@ -108,14 +115,7 @@ impl RequestHandle<'_> {
     /// Whether the call blocks its reference, and a confirmed gift of another session waits for that.
     pub fn is_delaying_gift(&mut self) -> bool {
         let RequestId { session, call } = self.id;
-        let is_delaying = self.partition.update_exports(session, |exports, _| {
-            let export = exports.get(call.reference).filter(|export| export.has_foreign_fork());
-            exports.delaying_gifts().contains(&call.reference)
-                && export
-                    .and_then(|export| export.queue.blocking_call())
-                    .is_some_and(|own| own.position == call.position)
-        });
-        is_delaying == Some(true)
+        self.partition.update_exports(session, |exports, _| exports.is_delaying_foreign_gift(call)) == Some(true)
     }
 
     /// Declares that the result is an application error, so that a reference inside it does not become the target of

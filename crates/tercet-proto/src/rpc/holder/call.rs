@@ -88,8 +88,13 @@ impl Call {
     }
 
     #[inline]
+    pub fn prerequisites(&self) -> &[Prerequisite] {
+        self.content.as_ref().map_or(&[], |content| &content.prerequisites)
+    }
+
+    #[inline]
     pub fn lacks_prerequisite(&self) -> bool {
-        self.content.as_ref().is_some_and(|content| content.prerequisites.iter().any(Prerequisite::is_dropped))
+        self.prerequisites().iter().any(Prerequisite::is_dropped)
     }
 
     pub fn is_listed(&self) -> bool {

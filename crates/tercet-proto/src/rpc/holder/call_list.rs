@@ -1,5 +1,7 @@
 //! The unanswered calls of one reference, in order.
 
+use std::ops::Range;
+
 use super::call::Call;
 use super::call_entries::{CallEntries, SpareLists};
 use super::truncation::Truncation;
@@ -32,6 +34,8 @@ pub(in crate::rpc) struct CallList {
     /// The position after the last call that was removed unsent.
     gap_end: Position,
     pub(super) has_drops: bool,
+    /// The position of the latest detached call. The host is told which earlier calls are awaited.
+    pub(super) last_detached: Position,
     /// A drop discards it if no unsent gift can depend on a call.
     pub(super) lost_calls: Option<Box<LostCalls>>,
     /// The last answer, or the last progress of a channel that has ended.
@@ -94,6 +98,13 @@ impl CallList {
     pub(super) fn find_sent_from(&self, position: Position) -> Option<CallId> {
         let index = self.entries.partition_point(|entry| entry.0 < position);
         (index < self.sent_count).then(|| self.entries[index].1)
+    }
+
+    /// Returns the sent calls at `positions`.
+    pub(super) fn list_sent(&self, positions: Range<Position>) -> impl Iterator<Item = CallId> {
+        let sent = &self.entries[..self.sent_count];
+        let entries = sent[sent.partition_point(|entry| entry.0 < positions.start)..].iter();
+        entries.take_while(move |entry| entry.0 < positions.end).map(|entry| entry.1)
     }
 
     pub(super) fn mark_sent(&mut self) {

@@ -13,6 +13,9 @@ use crate::rpc::node::{compute_lookup_proof, compute_publication_id};
 use crate::wire::Wire;
 use crate::{Address, Certificate, NodeId, ReferenceError, ReferenceId, SessionId, Time, Uri};
 
+/// A certificate shares the handshake of one that expires earlier by at most this part of its TTL.
+const SHARED_EXPIRY_DIVISOR: u32 = 64;
+
 #[derive(Clone)]
 pub(in crate::rpc) enum Capability {
     Uri(Box<Uri>),
@@ -107,6 +110,12 @@ impl Dial {
     /// For a credential whose refusal needs no explanation.
     pub fn new(addresses: Vec<Address>, origin: Origin, started_at: Time) -> Self {
         Self { addresses, origin, started_at, expiry: Time::MAX }
+    }
+
+    /// Whether `other` may still be valid well after this credential has expired, when a peer filter refuses the handshake.
+    pub fn expires_before(&self, other: &Capability) -> bool {
+        let Capability::Certificate(other, _) = other else { return false };
+        self.expiry + other.first.ttl() / SHARED_EXPIRY_DIVISOR < other.first.claims.expiry()
     }
 
     /// Returns why the host that has refused this credential would refuse `other` too, if that follows.

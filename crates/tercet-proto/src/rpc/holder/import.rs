@@ -21,6 +21,8 @@ pub(in crate::rpc) struct Import {
     pub flush_end: Position,
     /// A gift waits for that successor.
     pub withholds_gifts: bool,
+    /// Its `Release` waits for the end of a [recall](super::Recalls).
+    pub withholds_release: bool,
     /// Its part of the session's credit.
     pub(super) used_bytes: usize,
     /// Present while its next call waits for the session's credit.

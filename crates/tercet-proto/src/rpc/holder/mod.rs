@@ -17,6 +17,7 @@ mod import;
 mod introductions;
 pub(super) mod operations;
 mod overload_window;
+mod recalls;
 mod reference;
 mod restoration;
 mod revokers;
@@ -34,6 +35,7 @@ pub(super) use self::host_credential::{HostCredential, HostGeneration, RestoreTo
 pub(super) use self::import::{Import, WormholeEnd};
 pub(super) use self::introductions::{Introductions, MAX_INTRODUCTIONS};
 pub use self::operations::CallHandle;
+pub(super) use self::recalls::Recalls;
 pub(super) use self::reference::{Reference, Speculation, State};
 pub(super) use self::restoration::{RETRY_INTERVAL, Restoration, Restorations};
 pub(super) use self::revokers::Revokers;

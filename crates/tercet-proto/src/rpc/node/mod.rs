@@ -150,6 +150,10 @@ impl NodeState {
 
     /// Whether a later handshake can need the giver that has introduced a peer: this node's own, or its successor's.
     pub fn needs_givers(&self) -> bool {
-        self.stored_state.get().is_some() || self.local.lock_filter().is_some()
+        self.stored_state.get().is_some() || self.has_peer_filter()
+    }
+
+    pub fn has_peer_filter(&self) -> bool {
+        self.local.lock_filter().is_some()
     }
 }

@@ -13,7 +13,7 @@ use crate::rpc::holder::{DeferredGift, Offer, OutgoingGift, Recipient};
 use crate::rpc::ids::Route;
 use crate::rpc::message::{Descriptor, MAX_WORMHOLES};
 use crate::rpc::rights::Rights;
-use crate::rpc::session::{ActiveSession, Context, imports};
+use crate::rpc::session::{ActiveSession, Context, imports, interrupt_session};
 use crate::rpc::signer::NewCertificate;
 use crate::rpc::tables::{HolderMessage, SessionMessage};
 use crate::{Features, ForeignGift, NodeId, ReferenceError, ReferenceId};
@@ -117,7 +117,7 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
                     partition,
                     &FencedGift { made_at: partition.tables.now, ..gift },
                     fork,
-                    &Rights::default(),
+                    &Rights::default().pin_class(),
                 ),
                 Err(error) => outbox.refuse_fork(fork.address, error),
             }
@@ -133,6 +133,11 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
         HolderMessage::DialBack { handshake, address, round_trip } => {
             let packet = crate::handshake::encode_dial_back(handshake, partition.tables.node.id).into();
             partition.transport.pool.dial_back(partition.transport.now, address, round_trip, packet);
+        }
+        HolderMessage::InterruptPeer(peer, until) => {
+            for key in partition.sessions.find_live(peer).map(|(key, _)| key).collect::<Vec<_>>() {
+                partition.update_context(key, |context| interrupt_session(context, until));
+            }
         }
         HolderMessage::ProbeHost(host) => {
             for key in partition.sessions.find_live(host).map(|(key, _)| key).collect::<Vec<_>>() {

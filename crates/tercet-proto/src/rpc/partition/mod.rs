@@ -288,6 +288,9 @@ impl Partition {
             });
         }
         giving::resolve_deferred_gifts(self, id);
+        if !self.tables.recalls.is_empty() {
+            imports::advance_recall(&mut self.tables, id);
+        }
         if self.tables.references[id].is_restoring {
             restorations::limit_deferred_gifts(&mut self.tables, id);
             let reference = &self.tables.references[id];

@@ -195,6 +195,7 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
                 match origin {
                     Origin::Publication(_) if tables.now - dial.started_at > MAX_JOINABLE_AGE => {}
                     Origin::Certificate { giver: None, .. } => must_wait = true,
+                    _ if dial.origin == origin && dial.expires_before(capability) => must_wait = true,
                     _ if dial.origin == origin => selection = selection.or(Some(Selection::Use(key))),
                     Origin::Certificate { .. } | Origin::Restoration(_) => {}
                     Origin::Publication(_) => must_wait = true,

@@ -35,6 +35,8 @@ pub(in crate::rpc) struct Imports {
     /// Whether the peer is expected to host the result of the next promise. Otherwise the gift of that promise must
     /// not depend on reaching the peer. Present from the first `Confirm` on, when the peer can verify certificates.
     pub(super) hosts_results: Option<bool>,
+    /// The peer may refuse the recipient of a promise's gift, which would prove nothing about that recipient's first calls.
+    pub(super) has_peer_filter: bool,
 }
 
 impl Imports {

@@ -28,6 +28,9 @@ pub(super) fn register_issuer(context: &mut Context) {
         if let Some(name) = node.name.get().cloned() {
             context.send(&ImportFrame::Name(name));
         }
+        if context.tables.node.has_peer_filter() {
+            context.send(&ImportFrame::HasPeerFilter);
+        }
         offer_restoration(context);
     }
 }

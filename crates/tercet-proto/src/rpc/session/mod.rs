@@ -30,7 +30,7 @@ pub(super) use self::exports::Exports;
 use self::import_table::Imports;
 pub(super) use self::load::Load;
 pub(super) use self::peer::{Peer, SessionState};
-pub(super) use self::silent_giver::{find_interruption, interrupt_call, interrupt_stream};
+pub(super) use self::silent_giver::{find_interruption, interrupt_call, interrupt_session, interrupt_stream};
 use super::tables::Tables;
 use crate::io::SessionKey;
 use crate::link::{Link, SessionLink, Transport};

@@ -17,6 +17,7 @@ use crate::rpc::persistence::{MachineClocks, TokenPeriod};
 use crate::rpc::tables::Tables;
 use crate::statistics::MeanLatency;
 use crate::time::Timer;
+use crate::timings::ThrottleClock;
 use crate::{ClassSet, LimitError, NodeId, ObjectId, ReferenceId, Time};
 
 /// A token has at least the other parts of its lifetime left when its host stops.
@@ -99,11 +100,13 @@ pub(in crate::rpc) struct PeerExtras {
     pub selectable_classes: AnnouncedClasses,
     /// Those that this node has announced to the peer.
     pub(super) announced_classes: ClassSet,
+    pub(super) throttle_clock: ThrottleClock,
 }
 
 impl Empty for PeerExtras {
     const EMPTY: &'static Self = &Self {
         name: String::new(),
+        throttle_clock: ThrottleClock::ZERO,
         giver: None,
         introductions: None,
         token_issuer: None,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use super::Context;
 use crate::memory::{Pool, Waiter};
 use crate::rpc::ids::CallName;
-use crate::{Event, Limit, LimitError};
+use crate::{Event, Limit, LimitError, Time};
 
 pub(super) struct ReservedResults {
     reservations: BTreeMap<CallName, Reservation>,
@@ -19,7 +19,7 @@ pub(super) struct ReservedResults {
 
 #[derive(Clone, Copy)]
 enum Reservation {
-    Requested(usize),
+    Requested(usize, Time),
     Granted(usize),
 }
 
@@ -44,14 +44,18 @@ impl ReservedResults {
         matches!(self.reservations.get(&name), Some(Reservation::Granted(_)))
     }
 
+    pub fn find_request_time(&self, name: CallName) -> Option<Time> {
+        if let &Reservation::Requested(_, time) = self.reservations.get(&name)? { Some(time) } else { None }
+    }
+
     /// A smaller reservation of the same call is released, since two calls that each hold one could wait for each other.
-    pub fn request(&mut self, name: CallName, byte_count: usize) {
+    pub fn request(&mut self, name: CallName, byte_count: usize, now: Time) {
         match self.reservations.get_mut(&name) {
-            Some(Reservation::Requested(requested)) => *requested = byte_count.max(*requested),
+            Some(Reservation::Requested(requested, _)) => *requested = byte_count.max(*requested),
             Some(Reservation::Granted(granted)) if *granted >= byte_count => {}
             _ => {
                 self.release(name);
-                self.reservations.insert(name, Reservation::Requested(byte_count));
+                self.reservations.insert(name, Reservation::Requested(byte_count, now));
                 self.queue.push_back(name);
             }
         }
@@ -60,7 +64,7 @@ impl ReservedResults {
     /// Returns the bytes that were granted to the call.
     pub fn release(&mut self, name: CallName) -> Option<usize> {
         match self.reservations.remove(&name)? {
-            Reservation::Requested(_) => {
+            Reservation::Requested(..) => {
                 self.queue.remove(self.queue.iter().position(|&queued| queued == name)?);
                 None
             }
@@ -71,28 +75,26 @@ impl ReservedResults {
         }
     }
 
-    /// Moves the first request for which `is_urgent` holds to the front.
-    pub fn prioritize(&mut self, is_urgent: impl Fn(&CallName) -> bool) {
-        if let Some(name) = self.queue.iter().position(is_urgent).and_then(|index| self.queue.remove(index)) {
-            self.queue.push_front(name);
-        }
+    /// Moves the first request for which `is_urgent` holds to the front, and returns whether there is one.
+    pub fn prioritize(&mut self, is_urgent: impl Fn(&CallName) -> bool) -> bool {
+        let name = self.queue.iter().position(is_urgent).and_then(|index| self.queue.remove(index));
+        name.inspect(|&name| self.queue.push_front(name)).is_some()
     }
 
-    /// Grants the first request if it has room beside `reply_bytes`, and returns its call. With `is_deferrable`, it takes only
-    /// memory that an unresponsive peer may keep, and does not join the pool's queue.
+    /// Grants the first request if it has room beside `reply_bytes` within `maximum`, and returns its call and its time.
+    /// With `is_deferrable`, it takes only memory that an unresponsive peer may keep, and does not join the pool's queue.
     pub fn grant_next(
         &mut self,
         context: &mut Context,
-        reply_bytes: usize,
+        (reply_bytes, maximum): (usize, usize),
         is_deferrable: bool,
         waiter: &mut Option<Waiter>,
-    ) -> Option<CallName> {
+    ) -> Option<(CallName, Time)> {
         let name = *self.queue.front()?;
-        let (Reservation::Requested(byte_count) | Reservation::Granted(byte_count)) = *self.reservations.get(&name)?;
+        let Reservation::Requested(byte_count, since) = *self.reservations.get(&name)? else { return None };
         // As for other replies, the last one may exceed the peer's limit.
-        let (held_bytes, maximum) = (reply_bytes + self.byte_count, context.config().max_buffered_bytes_per_peer);
         let admission = Limit::BufferedBytesPerPeer
-            .check(held_bytes + 1, maximum)
+            .check(reply_bytes + self.byte_count + 1, maximum)
             .and_then(|()| if is_deferrable { context.peer.account.check_silent_growth(byte_count) } else { Ok(()) })
             .inspect_err(|_| *waiter = None);
         self.limit = admission.and_then(|()| acquire_outgoing_bytes(context, byte_count, waiter)).err();
@@ -104,7 +106,7 @@ impl ReservedResults {
         self.reservations.insert(name, Reservation::Granted(byte_count));
         self.byte_count += byte_count;
         context.tables.outbox.emit(Event::ReservationChanged(context.create_request_id(name)));
-        Some(name)
+        Some((name, since))
     }
 }
 

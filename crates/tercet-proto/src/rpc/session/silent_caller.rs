@@ -1,11 +1,11 @@
-//! Keeps the detached calls of a silent caller from being lost behind its unread results.
+//! Keeps the detached calls of a silent caller from being lost behind its unread results or its reservations.
 //!
-//! Only the caller can let a detached call pass one that has expired. So the calls ahead of a detached one start in time,
-//! in spite of the throttle, and their results are discarded.
+//! Only the caller can let a detached call pass an undecided one that has expired. So the calls ahead of a detached one start
+//! in time, in spite of the throttle, and their results are discarded.
 
 use super::{Context, Exports};
 use crate::Time;
-use crate::rpc::call_queue::QueuedCall;
+use crate::rpc::call_queue::{IncomingCall, QueuedCall};
 use crate::rpc::ids::{CallName, ReferenceNumber};
 
 /// The exports that must be flushed, as of the start of the caller's silence.
@@ -23,9 +23,9 @@ impl FlushPlan {
         let plan_export = |(reference, export): (ReferenceNumber, &super::Export)| {
             let mut calls = export.queue.queued.iter().rev().skip_while(|queued| !queued.call.terms.is_detached());
             let position = calls.next()?.call.position;
-            let needs_decision =
-                |queued: &&QueuedCall| !queued.call.terms.is_detached() && !queued.call.terms.allows_skip();
-            let deadline = calls.filter(needs_decision).map(QueuedCall::deadline).min()?;
+            let deadlines = calls.filter(|queued| !queued.call.terms.is_detached()).map(QueuedCall::deadline);
+            // The running call may wait for a reservation.
+            let deadline = deadlines.chain(export.queue.blocking_call().and_then(IncomingCall::deadline)).min()?;
             Some((silent_since + (deadline - silent_since) / 2, CallName { reference, position }))
         };
         let mut waiting: Vec<_> = table.iter().filter_map(plan_export).collect();

@@ -1,13 +1,14 @@
 //! Keeps a handler that waits for its silent caller from holding up that caller's gifts.
 //!
-//! The host cannot see what a handler awaits. So while a gift waits for a handler of a silent peer, that session is
-//! *interrupted*: each wait for it ends, whether for a call, for a stream or for capacity.
+//! The host cannot see what a handler awaits. So while a gift waits for a handler of a silent peer, its sessions are
+//! *interrupted*: each wait for them ends, whether for a call, for a stream or for capacity.
 
 use std::time::Duration;
 
 use super::{Context, Exports, StreamOwner};
 use crate::link::Link;
 use crate::rpc::holder::operations::{capacity, delivery};
+use crate::rpc::tables::HolderMessage;
 use crate::timers::MIN_ACKNOWLEDGEMENT_WAIT;
 use crate::{CallId, StreamError, StreamId, Time};
 
@@ -51,7 +52,7 @@ pub(in crate::rpc) fn interrupt_call(context: &mut Context, id: CallId) {
     }
 }
 
-/// Cancels the handlers that gifts have waited for, and interrupts the session. Returns when to call it again.
+/// Cancels the handlers that gifts have waited for, and interrupts the peer's sessions. Returns when to call it again.
 #[inline(never)]
 pub(super) fn interrupt_handlers(context: &mut Context, table: &mut Exports) -> Time {
     let (now, (timeout, silent_at)) = (context.now(), compute_silence(context));
@@ -69,10 +70,19 @@ pub(super) fn interrupt_handlers(context: &mut Context, table: &mut Exports) -> 
     }
     // The interruption outlasts one scan, so that it covers the next handler from its start.
     if is_interrupted && context.peer.interrupted_until <= now + scan_interval {
-        context.peer.interrupted_until = now + 2 * scan_interval;
-        end_waits(context, timeout);
+        let (giver, until) = (context.peer.node_id, now + 2 * scan_interval);
+        interrupt_session(context, until);
+        context.tables.outbox.broadcast(|| HolderMessage::InterruptPeer(giver, until));
     }
     next_check
+}
+
+/// Ends the waits for this session until `until`, whenever the peer is silent in it.
+pub(in crate::rpc) fn interrupt_session(context: &mut Context, until: Time) {
+    if context.peer.interrupted_until < until {
+        context.peer.interrupted_until = until;
+        find_interruption(context).into_iter().for_each(|timeout| end_waits(context, timeout));
+    }
 }
 
 fn end_waits(context: &mut Context, timeout: Duration) {

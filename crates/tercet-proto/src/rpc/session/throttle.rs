@@ -40,7 +40,7 @@ pub(in crate::rpc) struct Throttle {
     /// Since when calls have waited without any of them proceeding.
     pub stalled_since: Option<Time>,
     backlog: LazyBox<Backlog>,
-    /// Present from when gifts wait in a session without room, until none waits.
+    /// Present from when gifts wait in a session without room for a call or a reservation, until none waits.
     delay: Option<Box<GiftDelay>>,
 }
 
@@ -49,7 +49,7 @@ pub(in crate::rpc) struct Throttle {
 struct Backlog {
     large_methods: VecDeque<MethodName>,
     suspended: VecDeque<CallName>,
-    /// Present while the session is congested and its peer suspect.
+    /// Present while the peer is suspect, and the session congested or short of memory for a reservation.
     flush_plan: Option<FlushPlan>,
     reserved: ReservedResults,
     /// Present while a reservation or the next call waits for the node's memory.
@@ -79,12 +79,15 @@ impl Throttle {
 
     /// Returns whether a call can start.
     #[inline]
-    pub fn update(&mut self, context: &Context, table: &Exports) -> bool {
+    pub fn update(&mut self, context: &mut Context, table: &Exports) -> bool {
         self.is_congested = check_reply_memory(context, 1).is_err();
         let has_room = !self.is_congested
             && (context.config().max_concurrent_calls_per_peer > table.usage().running_count as usize
                 || context.is_loopback());
-        self.stalled_since = if has_room { None } else { self.stalled_since.or(Some(context.now())) };
+        if has_room == self.stalled_since.is_some() {
+            self.stalled_since = (!has_room).then_some(context.now());
+            context.peer.extras.throttle_clock.set_running(context.tables.now, !has_room);
+        }
         has_room
     }
 
@@ -112,7 +115,7 @@ impl Throttle {
         Some((number, schedule))
     }
 
-    pub fn record_large_reply(&mut self, context: &Context, table: &Exports, method: MethodName) {
+    pub fn record_large_reply(&mut self, context: &mut Context, table: &Exports, method: MethodName) {
         if !self.backlog.large_methods.contains(&method) {
             self.backlog.large_methods.truncate(MAX_LARGE_METHODS - 1);
             self.backlog.large_methods.push_front(method);
@@ -160,7 +163,7 @@ impl Throttle {
         let Some(schedule) = table.update_running_call(context, name, |call| call.schedule) else {
             return Poll::Ready(Ok(()));
         };
-        self.backlog.reserved.request(name, byte_count);
+        self.backlog.reserved.request(name, byte_count, context.now());
         self.grant_reservations(context, table);
         let Some(limit) = self.backlog.reserved.limit.filter(|_| !self.has_reservation(name)) else {
             return Poll::Ready(Ok(()));
@@ -168,8 +171,16 @@ impl Throttle {
         if may_wait && !self.ends_wait(context, name, schedule) {
             return Poll::Pending;
         }
+        self.backlog.reserved.find_request_time(name).inspect(|&since| record_wait(context, table, name, since));
         self.backlog.reserved.release(name);
         Poll::Ready(Err(limit))
+    }
+
+    /// Releases the call's granted reservation if another may wait for its memory.
+    pub fn yield_reservation(&mut self, context: &Context, name: CallName) {
+        if self.has_reservation(name) && (self.has_reservation_requests() || context.peer.account.has_node_waiters()) {
+            self.backlog.reserved.release(name);
+        }
     }
 
     /// Returns the bytes that the call had reserved for its result.
@@ -218,11 +229,12 @@ impl Throttle {
             self.delay = None;
             return deadline;
         }
-        if let Some(since) = self.stalled_since {
+        let stalled_since = self.stalled_since.or(self.has_reservation_requests().then_some(context.now()));
+        if let Some(since) = stalled_since {
             self.delay.get_or_insert_with(|| Box::new(GiftDelay { since, forced: Vec::new() }));
         }
         self.expedite_gifts(context, table);
-        let deadline = if self.stalled_since.is_some() { context.now() + RETRY_INTERVAL } else { deadline };
+        let deadline = if stalled_since.is_some() { context.now() + RETRY_INTERVAL } else { deadline };
         deadline.min(interrupt_handlers(context, table))
     }
 
@@ -252,14 +264,22 @@ impl Throttle {
 
     fn grant_reservations(&mut self, context: &mut Context, table: &mut Exports) {
         let is_deferrable = self.backlog.reserved.has_requests() && is_awaited_only_by_suspect(context, table);
+        let is_overdue = self.is_gift_overdue(context.now());
         while self.backlog.reserved.has_requests() {
             let Backlog { reserved, waiter, .. } = &mut *self.backlog;
-            if !table.delaying_gifts().is_empty() {
+            let is_forced = is_overdue && reserved.prioritize(|&name| table.is_delaying_foreign_gift(name));
+            if !is_forced && !table.delaying_gifts().is_empty() {
                 reserved.prioritize(|name| table.delaying_gifts().contains(&name.reference));
             }
-            let Some(name) = reserved.grant_next(context, count_reply_bytes(context), is_deferrable, waiter) else {
+            let max_bytes = context.config().max_buffered_bytes_per_peer << u8::from(is_forced);
+            let Some((name, since)) =
+                reserved.grant_next(context, (count_reply_bytes(context), max_bytes), is_deferrable, waiter)
+            else {
                 return;
             };
+            if since < context.now() {
+                record_wait(context, table, name, since);
+            }
             if table.update_running_call(context, name, |call| call.schedule) == Some(Schedule::Suspended) {
                 resume_call(context, table, name, Schedule::Normal);
             }
@@ -275,7 +295,7 @@ impl Throttle {
 
     #[cold]
     fn advance_flush(&mut self, context: &Context, table: &Exports) {
-        if self.is_congested && context.link.is_suspect() {
+        if (self.is_congested || self.has_reservation_requests()) && context.link.is_suspect() {
             self.backlog.flush_plan.get_or_insert_with(|| FlushPlan::new(context, table)).advance(context, table);
         } else if self.backlog.flush_plan.is_some() {
             self.backlog.flush_plan = None;
@@ -295,14 +315,17 @@ impl Throttle {
             .unwrap_or(0)
     }
 
+    fn is_gift_overdue(&self, now: Time) -> bool {
+        self.delay.as_ref().is_some_and(|delay| delay.since + MAX_GIFT_DELAY <= now)
+    }
+
     fn is_stalled(&self, now: Time) -> bool {
         self.stalled_since.is_some_and(|since| since + MAX_GIFT_DELAY <= now)
     }
 
     /// Returns how the calls that gifts wait for can start while the session has no room, if at all.
     fn select_forced_schedule(&self, context: &Context, table: &Exports) -> Option<Schedule> {
-        let is_overdue = self.delay.as_ref().is_some_and(|delay| delay.since + MAX_GIFT_DELAY <= context.now());
-        if !is_overdue
+        if !self.is_gift_overdue(context.now())
             || (table.usage().running_count as usize >= 2 * context.config().max_concurrent_calls_per_peer
                 && !context.is_loopback())
         {
@@ -347,6 +370,11 @@ fn is_awaited_only_by_suspect(context: &Context, table: &Exports) -> bool {
     context.link.is_suspect()
         && table.delaying_gifts().is_empty()
         && table.iter().all(|(_, export)| export.queue.iter_calls().all(|call| !call.terms.is_detached()))
+}
+
+fn record_wait(context: &mut Context, table: &mut Exports, name: CallName, since: Time) {
+    let now = context.now();
+    table.update_running_call(context, name, |call| call.clock.record_reservation_wait(since, now));
 }
 
 fn resume_call(context: &mut Context, table: &mut Exports, name: CallName, schedule: Schedule) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::crypto::Tag;
 use crate::io::SessionKey;
 use crate::rpc::fork::{BusyReport, Fork, Parent, Redemption};
-use crate::rpc::frame::{CallUpdate, RevokedSerials};
+use crate::rpc::frame::{CallUpdate, IssuedCertificates, RevokedSerials};
 use crate::rpc::gift::FencedGift;
 use crate::rpc::holder::{DeferredGift, ExecutionBound, HostGeneration, Import, Offer};
 use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial};
@@ -63,6 +63,8 @@ pub(in crate::rpc) enum SessionMessage {
 /// From a reference or a revoker to a session of its own partition.
 pub(in crate::rpc) enum ImportMessage {
     Remove(ReferenceNumber, Box<Import>),
+    /// Releases a promise whose recall has ended.
+    ReleasePromise(ReferenceNumber, IssuedCertificates),
     RemovePlaceholder(PlaceholderNumber),
     RequestResolve(PlaceholderNumber),
     ReleaseRevoker(RevokerId),
@@ -86,6 +88,8 @@ pub(in crate::rpc) enum ExportMessage {
     Refuse { error: Box<ReferenceError>, is_proof: bool },
     /// The call of this promise will not run.
     Discard,
+    /// From a recalled promise: the calls from `position` on may run, unless its detached calls are lost.
+    EndRecall { promise: ReferenceNumber, position: Position, is_lost: bool },
     /// From a fork that has ended before it opened.
     RemoveFork(Position, ExportAddress),
     /// From a fork whose detached call has waited long.
@@ -108,6 +112,8 @@ pub(in crate::rpc) enum HolderMessage {
     ReleaseGift(FencedGift),
     /// A recipient or a giver has found this host silent, stopped or restarted.
     ProbeHost(NodeId),
+    /// Until this time, a gift waits for a handler whose caller is this silent node.
+    InterruptPeer(NodeId, Time),
     /// This session asks its peer to dial for a handshake.
     RequestDialBack(SessionKey, SessionId),
     /// To the partition that accepts the requester's sessions.

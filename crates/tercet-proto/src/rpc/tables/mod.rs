@@ -15,7 +15,7 @@ pub use self::message::PartitionMessage;
 pub(super) use self::message::{ExportMessage, HolderMessage, ImportMessage, SessionMessage, Task};
 pub(super) use self::outbox::Outbox;
 use super::call_queue::SpareQueues;
-use super::holder::{CallBudgets, Calls, HolderTimer, Reference, Restorations, Revokers};
+use super::holder::{CallBudgets, Calls, HolderTimer, Recalls, Reference, Restorations, Revokers};
 use super::lifecycle::{Phase, Restart};
 use super::node::{NodeState, Object};
 use crate::io::SessionKey;
@@ -44,6 +44,7 @@ pub(super) struct Tables {
     pub budgets: CallBudgets,
     pub revokers: Revokers,
     pub restorations: Restorations,
+    pub recalls: Recalls,
     pub streams: StreamTable,
     pub holder_timers: TimerSet<HolderTimer>,
     /// The timers that are not in `holder_timers` yet, with the times at which they enter it.
@@ -79,6 +80,7 @@ impl Tables {
             calls: Calls::default(),
             revokers: Revokers::default(),
             restorations: Restorations::default(),
+            recalls: Recalls::default(),
             streams: StreamTable::default(),
             bulk_methods: BulkMethods::default(),
             timers: TimerSet::default(),

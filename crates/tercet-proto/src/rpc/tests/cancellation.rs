@@ -613,3 +613,20 @@ fn keep_the_detached_upload_of_another_task_to_a_silent_giver() {
         assert!(matches!(network.endpoints[CALLER].stream(received).read(), Poll::Ready(Ok(Some(_)))));
     }
 }
+
+#[test]
+fn end_a_call_to_a_silent_giver_in_another_session() {
+    let mut network = Network::new(&Config::default());
+    let (reference, callback) = (network.obtain_reference(CALLER, HOST), network.obtain_reference(HOST, CALLER));
+    network.start_call(reference, OutgoingCall::default());
+    let certificate = network.issue_certificate(reference);
+    network.endpoints[CALLEE].redeem(certificate);
+    network.take_request(HOST).unwrap();
+    network.isolated = Some(CALLER);
+    network.endpoints[HOST].reference(callback).start_call(OutgoingCall::default()).unwrap();
+    network.run_for(6 * SECOND);
+    let expected = CallError::OutcomeUnknown(UnknownReason::SilentGiver { silence: 5 * SECOND });
+    let is_interrupted =
+        |event: &Event| matches!(event, Event::CallEnded { result: Err(error), .. } if *error == expected);
+    assert!(network.events[HOST].iter().any(is_interrupted));
+}

@@ -17,9 +17,11 @@ mod liveness;
 mod lying_giver;
 mod memory_waits;
 mod order;
+mod peer_filters;
 mod pipelines;
 mod prerequisites;
 mod reachability;
+mod recalls;
 mod replays;
 mod reserved_results;
 mod restart;
@@ -209,6 +211,10 @@ impl Network {
 
     fn send_frame<'a>(&mut self, sender: usize, session: SessionKey, frame: &impl Wire<'a>) {
         self.endpoints[sender].0.update_session(session, |session| session.context.send(frame));
+    }
+
+    fn count_queued_calls(&self, host: usize) -> u32 {
+        self.endpoints[host].0.sessions.iter().map(|(_, session)| session.exports.usage().queued_count).sum()
     }
 
     fn publish_object(&mut self, host: usize) -> Uri {

@@ -434,3 +434,49 @@ fn confirm_a_gift_behind_more_blocked_calls_than_their_reference_has_credit_for(
     network.run_for(11 * SECOND);
     assert_eq!(network.endpoints[CALLEE].reference(gift).poll_ready(), Poll::Ready(Ok(())));
 }
+
+/// Returns the calls that run once the caller is gone. It polls the first before or after it detaches the second, or never.
+fn detach_behind_expired_call(is_polled_before: bool, is_polled_after: bool) -> Vec<u8> {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.start_call(reference, OutgoingCall::default());
+    let timeout = Some(Duration::from_secs(1));
+    let first = network.start_call(reference, OutgoingCall { timeout, ..create_call(vec![0]) });
+    let blocker = network.take_request(HOST).unwrap();
+    is_polled_before.then(|| network.endpoints[CALLER].call(first).mark_awaited());
+    let second = network.start_call(reference, create_call(vec![1]));
+    network.endpoints[CALLER].call(second).detach();
+    is_polled_after.then(|| network.endpoints[CALLER].call(first).mark_awaited());
+    network.run_for(Duration::from_millis(100));
+    network.isolated = Some(CALLER);
+    network.run_for(Duration::from_secs(80));
+    network.endpoints[HOST].request(blocker.id).finish(Ok(OutgoingMessage::default()));
+    super::pipelines::list_payloads(&mut network, HOST)
+}
+
+#[test]
+fn run_the_detached_call_of_an_ended_session_behind_an_awaited_call_that_has_expired() {
+    assert_eq!([detach_behind_expired_call(true, false), detach_behind_expired_call(false, true)], [[1], [1]]);
+}
+
+/// K490.
+#[test]
+#[should_panic(expected = "the detached call is lost")]
+fn run_the_detached_call_of_an_ended_session_behind_an_unpolled_call_that_has_expired() {
+    assert_eq!(detach_behind_expired_call(false, false), [1], "the detached call is lost");
+}
+
+#[test]
+fn order_a_publication_behind_earlier_calls_although_a_refusal_is_unread() {
+    let mut network = Network::new(&Config::default());
+    let (_, object) = network.endpoints[HOST].create_object(Default::default());
+    network.endpoints[HOST].reference(object).start_call(create_call(vec![0])).unwrap();
+    network.endpoints[HOST].reference(object).start_refusal();
+    let uri = network.endpoints[HOST].publish("object", object.into()).unwrap();
+    let reference = network.endpoints[CALLER].connect(&uri);
+    network.start_call(reference, create_call(vec![1]));
+    let first = network.take_request(HOST).unwrap();
+    assert!(network.take_request(HOST).is_none(), "a call through the URI has overtaken the host's own");
+    network.endpoints[HOST].request(first.id).finish(Ok(OutgoingMessage::default()));
+    assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
+}

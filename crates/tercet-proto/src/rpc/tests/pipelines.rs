@@ -6,7 +6,7 @@ use super::*;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Detaches a call with `timeout`, and `call_count` calls on its promise. Returns that call and the promise.
-fn detach_pipeline(
+pub(super) fn detach_pipeline(
     network: &mut Network,
     reference: ReferenceId,
     timeout: Option<Duration>,
@@ -26,7 +26,7 @@ fn is_broken(network: &mut Network, promise: ReferenceId) -> bool {
     network.endpoints[CALLER].reference(promise).poll_ready() == Poll::Ready(Err(ReferenceError::PipelineFailed))
 }
 
-fn list_payloads(network: &mut Network, host: usize) -> Vec<u8> {
+pub(super) fn list_payloads(network: &mut Network, host: usize) -> Vec<u8> {
     network.answer_requests(host).iter().map(|request| request.message.payload[0]).collect()
 }
 

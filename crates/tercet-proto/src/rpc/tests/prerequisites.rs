@@ -77,3 +77,50 @@ fn refuse_prerequisite_of_detached_call(byte_count: usize) {
     assert_eq!(list_started_payloads(&mut network), []);
     assert_eq!(network.endpoints[CALLER].reference(reference).poll_ready(), Err(ReferenceError::CallDropped).into());
 }
+
+#[test]
+fn fail_a_gift_whose_prerequisite_was_refused_or_has_timed_out() {
+    for (is_refused, duration, expected) in [(false, SECOND, true), (true, SECOND, false), (false, 3 * SECOND, false)] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        let call = OutgoingCall { timeout: Some(2 * SECOND), ..OutgoingCall::default() };
+        let prerequisites = Some(Box::new(start_prerequisite(&mut network, reference, call)));
+        network.isolated = (duration > SECOND).then_some(HOST);
+        if is_refused {
+            let request = network.take_request(HOST).unwrap();
+            network.endpoints[HOST].request(request.id).finish(Err(RequestError::UnknownMethod));
+        }
+        network.run_for(duration);
+        let [giver, recipient, _] = &mut network.endpoints;
+        let certificate =
+            giver.issue_certificate(&Gift { prerequisites, ..reference.into() }, recipient.0.tables.node.id);
+        let Poll::Ready(Ok(certificate)) = certificate else { panic!("`reference` is not confirmed") };
+        let gift = recipient.redeem(certificate);
+        network.isolated = None;
+        network.run_for(5 * SECOND);
+        let expected = if expected { Ok(()) } else { Err(ReferenceError::CallDropped) };
+        assert_eq!(network.endpoints[CALLEE].reference(gift).poll_ready(), Poll::Ready(expected), "{duration:?}");
+    }
+}
+
+#[test]
+fn withhold_a_dependent_call_from_a_host_that_ignores_prerequisites() {
+    for (is_refused, is_detached) in [(false, false), (true, false), (true, true)] {
+        let host_config = Config { masked_features: Features::all(), ..Config::default() };
+        let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
+        let reference = network.obtain_reference(CALLER, HOST);
+        let prerequisites = start_prerequisite(&mut network, reference, create_call(vec![0]));
+        let id = network.start_call(reference, OutgoingCall { prerequisites, ..create_call(vec![1]) });
+        is_detached.then(|| network.endpoints[CALLER].call(id).detach());
+        network.start_call(reference, create_call(vec![2]));
+        let request = network.take_request(HOST).unwrap();
+        assert_eq!(network.count_queued_calls(HOST), 0, "the host has the dependent call");
+        let result = if is_refused { Err(RequestError::UnknownMethod) } else { Ok(OutgoingMessage::default()) };
+        network.endpoints[HOST].request(request.id).finish(result);
+        let expected = &[1, 2][usize::from(is_refused) + usize::from(is_detached)..];
+        assert_eq!(list_started_payloads(&mut network), expected);
+        assert_eq!(network.find_outcome(id), Some(if is_refused { REFUSAL } else { Ok(()) }));
+        // The host has refused the detached call for its name, without a look at its prerequisites.
+        assert_eq!(network.endpoints[HOST].statistics().counters.calls_refused, u64::from(is_detached));
+    }
+}

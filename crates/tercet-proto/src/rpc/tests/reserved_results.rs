@@ -236,3 +236,78 @@ fn start_the_next_call_of_a_throttled_session_as_soon_as_the_node_has_memory() {
     (0..2).for_each(|_| network.poll_endpoint(HOST));
     assert_eq!(network.requests[HOST].len(), 1);
 }
+
+/// Starts a call of `CALLER` that keeps a reservation of all of its session's share.
+fn reserve_share(handlers: &mut Handlers) -> RequestId {
+    let (network, byte_count) = (&mut handlers.network, MIB);
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.start_call(reference, OutgoingCall { timeout: Some(Duration::MAX), ..OutgoingCall::default() });
+    let request = network.take_request(HOST).unwrap();
+    assert_eq!(network.endpoints[HOST].request(request.id).poll_result_reservation(byte_count, true), Ok(()).into());
+    request.id
+}
+
+#[test]
+fn start_the_detached_call_of_a_killed_caller_behind_calls_that_wait_for_reservations() {
+    let mut handlers = Handlers::new(Config { max_buffered_bytes_per_peer: MIB, ..Config::default() }, KIB);
+    reserve_share(&mut handlers);
+    let reference = handlers.network.obtain_reference(CALLER, HOST);
+    let calls = handlers.start_calls(CALLER, reference, 3);
+    handlers.network.endpoints[CALLER].call(calls[2]).detach();
+    handlers.run_for(SECOND, false);
+    handlers.network.rejected = Some(CALLER);
+    handlers.run_for(20 * SECOND, false);
+    assert_eq!(handlers.network.endpoints[HOST].statistics().counters.calls_handled, 4);
+}
+
+#[test]
+fn delay_a_gift_only_briefly_for_the_other_reservations_of_its_giver() {
+    let mut handlers = Handlers::new(Config { max_buffered_bytes_per_peer: MIB, ..Config::default() }, KIB);
+    reserve_share(&mut handlers);
+    let reference = handlers.network.obtain_reference(CALLER, HOST);
+    let calls = handlers.start_calls(CALLER, reference, 2);
+    let certificate = handlers.network.issue_certificate(reference);
+    handlers.network.endpoints[CALLEE].redeem(certificate);
+    handlers.run_for(3 * SECOND, false);
+    assert_eq!((handlers.count_results(&calls), handlers.unreserved_count), (2, 0));
+}
+
+#[test]
+fn discard_the_medium_results_of_a_killed_caller_for_another_reservation() {
+    let mut handlers = Handlers::new(Config { max_buffered_bytes: 16 * MIB, ..Config::default() }, 60 * KIB);
+    let references = [CALLER, CALLEE].map(|caller| handlers.network.obtain_reference(caller, HOST));
+    handlers.start_calls(CALLER, references[0], 50);
+    let mut requests = Vec::new();
+    while let Some(request) = handlers.network.take_request(HOST) {
+        let mut handle = handlers.network.endpoints[HOST].request(request.id);
+        handle.unblock_queue();
+        assert_eq!(handle.poll_result_reservation(60 * KIB, true), Poll::Ready(Ok(())));
+        requests.push(request.id);
+    }
+    let _other_account = handlers.create_other_account(8 * MIB);
+    handlers.network.rejected = Some(CALLER);
+    requests.into_iter().for_each(|id| handlers.poll_handler(id));
+    handlers.result_bytes = 4 * MIB;
+    handlers.start_calls(CALLEE, references[1], 1);
+    handlers.run_for(10 * SECOND, true);
+    assert_eq!((handlers.waiting.len(), handlers.unreserved_count), (0, 0));
+}
+
+#[test]
+fn report_the_waits_for_the_limits_of_a_session_as_admission() {
+    for max_concurrent_calls_per_peer in [1, 2] {
+        let config = Config { max_buffered_bytes_per_peer: MIB, max_concurrent_calls_per_peer, ..Config::default() };
+        let mut handlers = Handlers::new(config, KIB);
+        let blocker = reserve_share(&mut handlers);
+        let reference = handlers.network.obtain_reference(CALLER, HOST);
+        handlers.start_calls(CALLER, reference, 1);
+        handlers.run_for(2 * SECOND, false);
+        handlers.network.endpoints[HOST].request(blocker).finish(Err(RequestError::UnknownMethod));
+        handlers.run_for(SECOND, false);
+        let timings = handlers.network.events[CALLER].iter().find_map(|event| match event {
+            Event::CallEnded { result: Ok(_), timings, .. } => Some(timings),
+            _ => None,
+        });
+        assert!(timings.unwrap().get(TimingPhase::Admission) > 3 * SECOND / 2, "{timings:?}");
+    }
+}

@@ -433,3 +433,35 @@ fn keep_the_deadline_of_a_cancelled_call_whose_large_payload_is_delayed() {
     network.run_until(|network| !network.requests[HOST].is_empty());
     assert_eq!(network.requests[HOST][0].deadline, Some(start + timeout));
 }
+
+#[test]
+fn restart_the_timeout_for_an_early_report_of_progress() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let id = network.start_call(reference, OutgoingCall::default());
+    let request = network.take_request(HOST).unwrap();
+    network.run_for(3 * SECOND);
+    network.endpoints[HOST].request(request.id).report_progress();
+    network.run_for(29 * SECOND);
+    assert_eq!(network.find_outcome(id), None);
+    network.run_for(3 * SECOND);
+    assert!(matches!(network.find_outcome(id), Some(Err(CallError::OutcomeUnknown(_)))));
+}
+
+#[test]
+fn keep_an_unread_upload_while_its_handler_reports_progress() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let call = create_stream_call(&mut network.endpoints[CALLER]);
+    let stream = call.message.streams[0];
+    let id = network.start_call(reference, call);
+    let request = network.take_request(HOST).unwrap();
+    for _ in 0..70 {
+        network.run_for(SECOND);
+        network.endpoints[HOST].request(request.id).report_progress();
+    }
+    assert!(matches!(network.endpoints[CALLER].stream(stream).write(&mut vec![1].into()), Poll::Ready(Ok(_))));
+    network.run_for(SECOND);
+    let chunk = network.endpoints[HOST].stream(request.message.streams[0]).read();
+    assert!(matches!(chunk, Poll::Ready(Ok(Some(_)))) && network.find_outcome(id).is_none());
+}

@@ -109,6 +109,8 @@ impl ClassScheduler {
                 None => self.select_class(ready, slice, now)?,
             };
             if let Some(request) = endpoint.poll_class_request(class) {
+                // A call that a gift or a flush waits for starts in the turn of any class.
+                let class = request.class;
                 let history = &mut self.histories[class.get_index()];
                 history.record_start(request.arrived_at, now);
                 if slice.classes.insert(class) | (history.last_caller.replace(request.caller) != Some(request.caller)) {

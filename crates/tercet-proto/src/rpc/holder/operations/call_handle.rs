@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use super::{calls, timeouts, truncation};
+use super::{calls, delivery, timeouts, truncation};
 use crate::rpc::call_terms::{CallEvent, compute_retention};
 use crate::rpc::holder::call::Call;
 use crate::rpc::holder::calls::UnreadError;
 use crate::rpc::holder::execution_bound::ExecutionBound;
+use crate::rpc::holder::reference::Reference;
 use crate::rpc::prerequisite::Prerequisite;
 use crate::rpc::tables::{Tables, Task};
 use crate::{CallError, CallId, ReferenceError, StreamError, Time, UnknownReason};
@@ -45,9 +46,10 @@ impl CallHandle<'_> {
         let Tables { calls, references, outbox, .. } = self.tables;
         let Some(call) = calls.find_pending(self.id) else { return };
         let is_resumed = call.terms.is_ignored();
-        // The frame is worth its cost only once the host has refused a call.
-        let has_drops = || references.get(call.reference).is_some_and(|held| held.calls.has_drops);
-        call.apply_event(outbox, CallEvent::Poll { tells_host: call.is_unsent() || has_drops() });
+        // The frame is worth its cost only once the host has refused a call, or a detached call follows.
+        let needs_frame = |held: &Reference| held.calls.has_drops || call.position < held.calls.last_detached;
+        let tells_host = call.is_unsent() || references.get(call.reference).is_some_and(needs_frame);
+        call.apply_event(outbox, CallEvent::Poll { tells_host });
         if is_resumed {
             self.update_sender_timeouts();
         }
@@ -69,6 +71,8 @@ impl CallHandle<'_> {
         call.apply_event(outbox, CallEvent::Detach);
         if call.is_listed() && call.terms.is_detached() && !was_detached {
             budgets.update(call.peer, |usage| usage.detached_count += 1);
+            let (reference, position) = (call.reference, call.position);
+            delivery::record_detachment(self.tables, reference, position);
         }
         self.set_channel_timeouts(self.tables.calls[self.id].terms.timeout());
         self.update_sender_timeouts();
@@ -108,6 +112,7 @@ impl CallHandle<'_> {
             calls.entries.get_mut(self.id).filter(|call| call.is_listed() && call.terms.can_release_dependents())
         {
             budgets.update(call.peer, |usage| usage.detached_count -= usize::from(call.terms.is_detached()));
+            call.as_prerequisite.iter().for_each(Prerequisite::record_release);
             call.apply_event(
                 outbox,
                 CallEvent::ReleaseDependents(references[call.reference].calls.create_dependency_release(true)),

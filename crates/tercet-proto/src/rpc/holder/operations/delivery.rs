@@ -1,5 +1,6 @@
 //! The operations of the session that a reference is routed through: sending calls, and ending them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use slotmap::Key;
@@ -51,13 +52,23 @@ pub fn record_acceptance(tables: &mut Tables, reference: ReferenceId) {
 pub fn record_drop(tables: &mut Tables, id: CallId) {
     let Call { reference, position, .. } = tables.calls[id];
     record_lost_call(tables, id);
-    let list = &mut tables.references[reference].calls;
-    if !std::mem::replace(&mut list.has_drops, true) {
-        for id in list.sent() {
-            let call = &mut tables.calls.entries[id];
-            if call.position > position && call.terms.is_polled() {
-                call.apply_event(&mut tables.outbox, CallEvent::Poll { tells_host: true });
-            }
+    if !std::mem::replace(&mut tables.references[reference].calls.has_drops, true) {
+        announce_awaited_calls(tables, reference, position.next()..Position(u64::MAX));
+    }
+}
+
+/// Lets the detached call at `position` pass the awaited calls before it without a `Decide`, for which this node may not live.
+pub(super) fn record_detachment(tables: &mut Tables, reference: ReferenceId, position: Position) {
+    let last_detached = &mut tables.references[reference].calls.last_detached;
+    let start = std::mem::replace(last_detached, position.max(*last_detached));
+    announce_awaited_calls(tables, reference, start..position);
+}
+
+fn announce_awaited_calls(tables: &mut Tables, reference: ReferenceId, positions: Range<Position>) {
+    for id in tables.references[reference].calls.list_sent(positions) {
+        let call = &mut tables.calls.entries[id];
+        if call.terms.is_polled() {
+            call.apply_event(&mut tables.outbox, CallEvent::Poll { tells_host: true });
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::rpc::holder::import::WormholeEnd;
 use crate::rpc::holder::reference::Reference;
 use crate::rpc::ids::{Fence, Route};
 use crate::rpc::tables::{HolderMessage, SessionMessage, Tables};
-use crate::{CallId, Gift, Limit, ReferenceError, RevokerId};
+use crate::{CallId, Gift, Limit, Prerequisite, ReferenceError, RevokerId};
 
 /// A chain of calls that each carry a gift of the previous one's reference would otherwise take quadratic time.
 const MAX_YIELD_COUNT: u8 = 16;
@@ -46,14 +46,18 @@ pub fn fence_gift(tables: &mut Tables, gift: Gift) -> FencedGift {
     if has_gap || fence.end > next_position || list.has_unsent_before_gift() || *is_restoring {
         tables.outbox.schedule_reference(gift.reference);
     }
-    let gift = FencedGift { gift, fence, made_at: tables.now };
+    let is_covered = gift.prerequisites.as_ref().is_none_or(|own| own.iter().all(Prerequisite::is_covered_by_fence));
+    let gift = FencedGift { gift, fence: if is_covered { fence } else { Fence::FAILED }, made_at: tables.now };
     retain_gift(tables, &gift);
     gift
 }
 
 /// Returns a gift of a local object that requires no earlier call, so that it outlasts any break of its reference.
 pub fn fence_publication(tables: &mut Tables, gift: Gift) -> Result<FencedGift, ReferenceError> {
-    let gift = fence_gift(tables, gift);
+    // A failed fence has no position, and a publication must still follow the earlier calls.
+    let unread_drop_count = std::mem::take(&mut tables.references[gift.reference].calls.unread_drop_count);
+    let gift = fence_gift(tables, Gift { prerequisites: None, ..gift });
+    tables.references[gift.gift.reference].calls.unread_drop_count = unread_drop_count;
     let publication = FencedGift { fence: Fence { is_conditional: false, ..gift.fence }, ..gift.clone() };
     let result = find_local_route(tables, &gift).map(|_| publication).inspect(|gift| retain_gift(tables, gift));
     release_gift(tables, gift);

@@ -95,17 +95,24 @@ impl Export {
         }
     }
 
-    /// Restarts the timeout of a running call, here and at its holder.
+    /// Restarts the timeouts of a running call and its streams, here and at its holder. An early report is deferred.
     pub fn report_progress(&mut self, context: &mut Context, position: Position) {
         const MAX_REPORTS_PER_TIMEOUT: u32 = 8;
 
         let (now, name) = (context.now(), CallName { reference: self.number, position });
         if let Some(call) = self.queue.find_running(position)
             && call.terms.accepts_progress_reports()
-            && now >= call.made_at + call.terms.timeout() / MAX_REPORTS_PER_TIMEOUT
             && context.link.get_features().contains(crate::Features::CALL_PROGRESS)
         {
+            let report_at = call.made_at + call.terms.timeout() / MAX_REPORTS_PER_TIMEOUT;
+            call.has_deferred_progress = now < report_at;
+            if call.has_deferred_progress {
+                return self.request_cancellation(now, Some(report_at));
+            }
             call.made_at = now;
+            for &id in call.attachments.iter().flat_map(|attachments| &attachments.streams) {
+                context.with_streams(|streams, context| streams.restart_timeout(context, id));
+            }
             let id = context.create_request_id(name);
             context.tables.outbox.emit(Event::RequestDeadlineChanged(id, call.deadline()));
             context.send(&crate::rpc::frame::ImportFrame::Progress(name));
@@ -191,7 +198,7 @@ impl Export {
             return self.drop_call(context, position, RejectReason::PrerequisiteDropped);
         }
         context.suspend_stream_timeouts(&self.queue.queued[0].call, false);
-        let (method, message, metadata) = self.queue.start_first(schedule, now);
+        let (method, message, metadata) = self.queue.start_first(schedule, now, &context.peer.extras.throttle_clock);
         let deadline = self.queue.blocking_call().and_then(IncomingCall::deadline).map(|time| time.min(max_deadline));
         (self.busy_since, self.is_blocker_reported) = (now, false);
         self.request_cancellation(now, deadline);

@@ -91,16 +91,21 @@ impl Export {
             + call.terms.timeout()
     }
 
-    /// Cancels the running calls whose deadlines have passed, since their caller's `Expire` may not arrive.
+    /// Sends the deferred reports of progress that are due. Then cancels the running calls whose deadlines have passed, since
+    /// their caller's `Expire` may not arrive.
     pub(super) fn cancel_expired_handlers(&mut self, context: &mut Context) {
         let (now, mut overdue, mut cancel_at) = (context.now(), Vec::new(), Time::MAX);
+        self.queue.set_cancel_time(Time::MAX);
+        let deferred = self.queue.running.iter().filter(|call| call.has_deferred_progress);
+        Vec::from_iter(deferred.map(|call| call.position))
+            .into_iter()
+            .for_each(|own| self.report_progress(context, own));
         for call in self.queue.running.iter().filter(|call| !call.terms.is_cancelled()) {
             match call.deadline().unwrap_or(Time::MAX) {
                 deadline if deadline <= now => overdue.push((call.position, call.terms.timeout())),
                 deadline => cancel_at = cancel_at.min(deadline),
             }
         }
-        self.queue.set_cancel_time(Time::MAX);
         self.request_cancellation(now, Some(cancel_at));
         overdue.into_iter().for_each(|(position, timeout)| self.cancel_overdue_call(context, position, timeout, false));
     }

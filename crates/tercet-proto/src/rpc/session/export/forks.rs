@@ -42,6 +42,10 @@ impl Forks {
         !self.unconfirmed.is_empty()
     }
 
+    pub fn find_last_confirmed_fence(&self) -> Position {
+        self.unopened.keys().next_back().map_or(Position(0), |&(fence, _)| fence)
+    }
+
     /// Whether a fork waits for the call at `position`.
     pub fn waits_for(&self, position: Position) -> bool {
         self.find_last().is_some_and(|(fence, _)| position < fence)
@@ -85,7 +89,7 @@ impl Forks {
             self.remove(key);
             outbox.refuse_fork(key.1, ReferenceError::CallDropped);
         }
-        self.unopened.keys().next_back().is_some_and(|&(fence, _)| position < fence)
+        position < self.find_last_confirmed_fence()
     }
 
     #[inline]

@@ -4,6 +4,7 @@ mod calls;
 mod class;
 mod expiry;
 mod forks;
+mod recall;
 mod retention;
 
 use std::collections::BTreeSet;
@@ -103,11 +104,21 @@ struct Waits {
     borrowed_class: Option<ClassId>,
     /// The calls continue a transfer, so a shutdown accepts them.
     is_transfer: bool,
+    /// Present for a promise that has a detached call, or whose result another node hosts.
+    recall: Option<recall::Recall>,
+    /// The recalled promises of this export's calls, each behind the first position that waits for it.
+    recall_stops: BTreeSet<(Position, ReferenceNumber)>,
 }
 
 impl Empty for Waits {
-    const EMPTY: &'static Self =
-        &Self { revocations: Vec::new(), class_loans: Vec::new(), borrowed_class: None, is_transfer: false };
+    const EMPTY: &'static Self = &Self {
+        revocations: Vec::new(),
+        class_loans: Vec::new(),
+        borrowed_class: None,
+        is_transfer: false,
+        recall: None,
+        recall_stops: BTreeSet::new(),
+    };
 }
 
 #[derive(SmartDefault)]
@@ -219,6 +230,7 @@ impl Export {
             && !self.awaits_caller_time
             && self.queue.peek_startable().is_some()
             && self.drops.first_stop().is_none_or(|stop| self.queue.first_unstarted() < stop)
+            && !self.awaits_recall()
     }
 
     pub fn usage(&self) -> Usage {
@@ -269,6 +281,9 @@ impl Export {
                 }
             }
             ExportMessage::Discard => self.discard(context),
+            ExportMessage::EndRecall { promise, position, is_lost } => {
+                self.end_recall(context, (position, promise), is_lost)
+            }
             ExportMessage::RemoveFork(fence, fork) => {
                 self.forks.remove((fence, fork));
                 self.request_scan(context.now(), Time::ZERO);
@@ -455,8 +470,11 @@ impl Export {
     /// has ended and must be removed.
     #[inline]
     pub fn advance(&mut self, context: &mut Context) -> bool {
-        if !self.waits.class_loans.is_empty() {
-            self.update_loans(context);
+        if self.waits.is_allocated() {
+            if !self.waits.class_loans.is_empty() {
+                self.update_loans(context);
+            }
+            self.advance_recall(context);
         }
         let armed_deadline = self.timer.deadline().unwrap_or(Time::MAX);
         let is_steady = matches!(self.state, State::Open) && self.release.is_none() && self.forks.is_empty();
@@ -495,6 +513,7 @@ impl Export {
         {
             self.truncate_queue(context, position, ReferenceError::CallDropped);
         }
+        self.advance_recall(context);
         if !self.forks.is_empty() {
             self.advance_forks(context);
         }

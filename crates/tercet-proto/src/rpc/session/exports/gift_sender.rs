@@ -67,11 +67,17 @@ impl Exports {
         let mut promise = call.promise.filter(|_| call.resolves_promise);
         let describe = |offer| match (offer, promise.take()) {
             (Offer::Fork { gift, .. }, Some(number))
-                if self.update(context, number, |promise, context| promise.resolve(context)) == Some(true) =>
+                if self.update_promise(context, number, |promise, context| promise.resolve_promise(context))
+                    == Some(true) =>
             {
                 call.promise = None;
                 request_local_fork(context, number, *gift, rights);
                 Descriptor::Promise
+            }
+            (offer, Some(number)) if self.get(number).is_some_and(Export::is_promise) => {
+                call.promise = None;
+                self.update_promise(context, number, Export::recall_calls);
+                self.describe(context, offer, rights)
             }
             (offer, _) => self.describe(context, offer, rights),
         };

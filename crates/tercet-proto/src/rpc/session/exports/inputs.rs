@@ -2,7 +2,7 @@
 
 use super::{Context, DROP_BYTES, Exports};
 use crate::crypto::{self, Secret, Tag};
-use crate::rpc::frame::{ExportFrame, ImportFrame};
+use crate::rpc::frame::{CallFlags, CallUpdate, ExportFrame, ImportFrame};
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::rpc::session::admission;
 use crate::rpc::session::export::{Source, refuse_reference};
@@ -30,12 +30,18 @@ impl Exports {
             ExportFrame::Call(ref mut frame) => {
                 frame.promise.map(|number| self.claim_holder_number(number)).transpose()?;
                 admission::receive_call(context, self, frame)?;
+                if frame.flags.contains(CallFlags::DETACHED) {
+                    self.record_detached_call(context, frame.reference);
+                }
                 if frame.promise.is_some() {
                     self.attach_early_forks(context);
                 }
             }
             ExportFrame::UpdateCall { call: CallName { reference, position }, update } => {
                 self.update(context, reference, |export, context| export.update_call(context, position, update));
+                if matches!(update, CallUpdate::Detach | CallUpdate::RetractSkip) {
+                    self.record_detached_call(context, reference);
+                }
             }
             // Positions must stay distinct.
             ExportFrame::Skip(call) | ExportFrame::Truncate(call) if call.position.0 > u64::MAX / 2 => {

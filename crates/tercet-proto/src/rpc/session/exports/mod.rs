@@ -6,6 +6,7 @@ mod gift_sender;
 mod inputs;
 mod ledger;
 mod ready;
+mod recall;
 mod redemption;
 mod reply;
 mod restart;
@@ -95,6 +96,12 @@ impl Exports {
     /// Returns the exports that a confirmed gift waits for.
     pub fn delaying_gifts(&self) -> &BTreeSet<ReferenceNumber> {
         &self.delaying_gifts
+    }
+
+    /// Whether `call` blocks its export, and a confirmed gift of another session waits for that.
+    pub fn is_delaying_foreign_gift(&self, call: CallName) -> bool {
+        let export = self.get(call.reference).filter(|export| export.has_foreign_fork());
+        export.and_then(|export| export.queue.blocking_call()).is_some_and(|own| own.position == call.position)
     }
 
     /// Creates an export within the limits. `giver` is the quota of the node that gave the reference. The caller

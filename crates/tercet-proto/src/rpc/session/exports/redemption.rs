@@ -16,7 +16,7 @@ use crate::rpc::session::{SessionState, imports};
 use crate::rpc::tables::{ExportMessage, SessionMessage};
 use crate::timers::compute_session_timeout;
 use crate::wire::Violation;
-use crate::{Config, ReferenceError, Time};
+use crate::{ClassId, Config, ReferenceError, Time};
 
 impl Exports {
     /// Each member of a group succeeds or fails by itself.
@@ -117,6 +117,8 @@ impl Exports {
             rights.restrict(inherited);
             let result = self.update(context, route.number, |parent, context| {
                 parent.accept();
+                // The default class needs a selection only in place of another.
+                rights.class.take_if(|class| *class == ClassId::default() && parent.rights.class.is_none());
                 parent.add_fork(context, ForkRequest { fork, fence: *fence, rights });
             });
             result.ok_or(ReferenceError::NotLocal)

@@ -53,7 +53,7 @@ impl ActiveSession<'_> {
             };
             let reply = result.map_err(|error| send_error(context, export, name, &call, error)).ok();
             // The rights of the called reference extend to this node's objects.
-            let rights = reply.as_ref().filter(|_| !offers.is_empty()).map(|_| export.rights.clone());
+            let rights = reply.as_ref().filter(|_| !offers.is_empty()).map(|_| export.rights.clone().pin_class());
             Some((call, reply, rights, export.rights.get_class()))
         })??;
         if let Some(reply) = reply {
@@ -91,7 +91,9 @@ fn send_reply(
     (reply, kind, class): (&mut OutgoingMessage, PayloadKind, ClassId),
     references: Vec<Descriptor>,
 ) {
-    let payload = Payload::new(&reply.payload, |length| context.link.admit_message(length));
+    // A frame cannot be discarded, so it takes only memory that a silent caller may keep.
+    let admit_message = |length| context.peer.account.check_retention().is_ok() && context.link.admit_message(length);
+    let payload = Payload::new(&reply.payload, admit_message);
     let message = Message { references, stream_count: reply.streams.len(), payload };
     let has_payload_channel = matches!(message.payload, Payload::Channel { .. });
     context.announce_lengths(&reply.streams);

@@ -106,6 +106,7 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
                 .post_to_acceptor(context.peer.node_id, HolderMessage::DialBack { handshake, address, round_trip });
         }
         ImportFrame::Name(name) => context.peer.extras.name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].into(),
+        ImportFrame::HasPeerFilter => imports.has_peer_filter = true,
         ImportFrame::Class { reference, index } => {
             tables.references[*imports.entries.get(&reference)?].import.class_index = index
         }
@@ -268,6 +269,11 @@ fn handle_dropped(context: &mut Context, call: CallName, reason: RejectReason, s
         let (dependency_release, last_expiry) = (DependencyRelease::NONE, Time::MAX);
         context.send(&ExportFrame::Decide { call, is_skipped: false, dependency_release, last_expiry });
         return;
+    };
+    // Only `find_refused_name` sends such a name.
+    let reason = match reason {
+        RejectReason::Limit(LimitError { limit: Limit::MethodNameBytes, .. }) => RejectReason::PrerequisiteDropped,
+        reason => reason,
     };
     // A call that has only come too close to its own deadline says nothing about the others.
     let (now, refused) = (context.now(), &context.tables.calls[id]);

@@ -87,6 +87,7 @@ pub(super) fn resolve_promise(context: &mut Context, id: ReferenceId, descriptor
         references::start_handoff(context.tables, id);
         context.tables.references[id].state = State::Unconfirmed { last_start: Time::MAX };
     } else {
+        super::recall::start_recall(context, id);
         recall_calls(context, id);
         apply_descriptor(context, id, descriptor);
     }

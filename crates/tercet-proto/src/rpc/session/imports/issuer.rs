@@ -21,6 +21,7 @@ pub(in crate::rpc) fn issue_certificate(
     let (now, config, info) = (context.now(), &context.tables.config, context.peer.info()?);
     let is_third_node = !context.is_loopback() && recipient != context.peer.node_id;
     let can_redeem = context.imports.hosts_results == Some(true)
+        && !context.imports.has_peer_filter
         && !info.addresses.is_empty()
         && !context.peer.is_restarting()
         && !context.link.is_peer_time_unverified();

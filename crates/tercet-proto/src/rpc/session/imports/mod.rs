@@ -5,6 +5,7 @@ mod descriptors;
 mod host_clock;
 mod issuer;
 mod presentation;
+mod recall;
 mod restart;
 mod restoration;
 mod routes;
@@ -16,6 +17,7 @@ pub(super) use self::descriptors::{receive_references, refuse_message};
 pub(in crate::rpc) use self::host_clock::await_host_clock;
 pub(in crate::rpc) use self::issuer::{bind_revokers, check_classes, has_issued, issue_certificate};
 pub(in crate::rpc) use self::presentation::{poll_handshake, present_capability};
+pub(in crate::rpc) use self::recall::advance_recall;
 pub(in crate::rpc) use self::restart::withhold_gift;
 pub(in crate::rpc) use self::restoration::{expedite_import, probe_silent_host, restore_imports};
 pub(super) use self::restoration::{find_dialed_generation, record_mapping};
@@ -45,6 +47,10 @@ pub(super) fn insert_local(context: &mut Context, object_number: u64) -> (Refere
 pub(in crate::rpc) fn handle_message(context: &mut Context, message: ImportMessage) {
     match message {
         ImportMessage::Remove(number, import) => remove_import(context, number, *import),
+        ImportMessage::ReleasePromise(reference, certificates) => {
+            routes::send_release(context, reference, certificates);
+            context.peer.require_delivery(&context.link);
+        }
         ImportMessage::RemovePlaceholder(number) => _ = context.imports.remove_placeholder(number),
         ImportMessage::RequestResolve(number) => {
             context.imports.awaits_resolve = !context.imports.placeholders.is_empty();
@@ -99,6 +105,9 @@ pub(super) fn advance(context: &mut Context) -> Option<Time> {
     }
     if context.imports.is_report_incomplete && !issuer::has_unsent_gifts(context) {
         issuer::report_certificates(context, false);
+    }
+    if !context.tables.recalls.is_empty() {
+        recall::end_delivered_recalls(context);
     }
     update_suspicion(context);
     match context.peer.is_restarting() {

@@ -1,7 +1,7 @@
 //! Adds references to a session, and removes them.
 
 use super::issuer;
-use crate::rpc::frame::ExportFrame;
+use crate::rpc::frame::{ExportFrame, IssuedCertificates};
 use crate::rpc::holder::operations::capacity;
 use crate::rpc::holder::{Capability, Import};
 use crate::rpc::ids::{ReferenceNumber, Route};
@@ -44,9 +44,15 @@ pub(super) fn remove_import(context: &mut Context, number: ReferenceNumber, mut 
     context.imports.unconfirmed_count -= u32::from(import.is_unconfirmed);
     context.imports.credit.release_all(&mut import);
     issuer::announce_revokers(context);
+    if !import.withholds_release {
+        send_release(context, number, import.certificates);
+    }
+}
+
+pub(super) fn send_release(context: &mut Context, reference: ReferenceNumber, certificates: IssuedCertificates) {
     // A closing link would still deliver it, and the host would then discard calls that outlast the session.
     if !context.peer.is_ended() {
-        context.send(&ExportFrame::Release { reference: number, certificates: import.certificates });
+        context.send(&ExportFrame::Release { reference, certificates });
     }
 }
 

@@ -3,14 +3,14 @@
 use super::routes::{clear_target, find_number, insert_import};
 use super::wormhole::mark_wormhole_end;
 use super::{Context, restart, restoration};
-use crate::rpc::frame::{CallFlags, CallFrame, ExportFrame};
+use crate::rpc::frame::{CallFlags, CallFrame, ExportFrame, MAX_METHOD_NAME_BYTES};
 use crate::rpc::holder::operations::{delivery, gifts};
 use crate::rpc::holder::{Call, Content, OutgoingGift, State};
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::rpc::message::{Descriptor, Message, Payload, count_descriptor_bytes};
 use crate::rpc::session::context::{StreamOwner, create_argument_terms, create_stream_terms};
 use crate::stream::{ChannelKind, PayloadKind};
-use crate::{CallId, ReferenceId, RejectReason};
+use crate::{CallId, Prerequisite, ReferenceId, RejectReason};
 
 /// Sends the calls that the credit of reference `id` allows, and releases its import once it is unused.
 ///
@@ -21,7 +21,7 @@ pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Opti
         Some(backoff) => backoff.admit_next_call(context.tables, id),
         None => context.tables.references[id].calls.first_unsent(),
     } {
-        // A host of release 0.3.0 would run it. Only a pending call can report a refusal.
+        // Only a pending call can report a refusal.
         let record = &context.tables.calls[call];
         if record.lacks_prerequisite() && record.is_pending() && delivery::is_refusable(context.tables, call) {
             delivery::refuse_unsent_call(context.tables, call, RejectReason::PrerequisiteDropped);
@@ -51,6 +51,9 @@ pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Opti
             context.send(&ExportFrame::Accept(next_call.reference));
             context.peer.require_delivery(&context.link);
             delivery::record_acceptance(context.tables, id);
+        }
+        if !context.tables.recalls.is_empty() {
+            super::recall::record_transmission(context, id);
         }
     }
     if is_finished {
@@ -83,10 +86,11 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
     let payload = Payload::new(&content.payload, |length| is_inline_only || context.link.admit_message(length));
     let has_payload_channel = matches!(payload, Payload::Channel { .. });
     let call_start = context.link.get_unacknowledged_messages().end;
+    let refused_name = (!content.prerequisites.is_empty()).then(|| find_refused_name(context, &content.prerequisites));
     context.announce_lengths(&content.streams);
     context.send(&ExportFrame::Call(CallFrame {
         reference: number,
-        method: &content.method,
+        method: refused_name.as_ref().and_then(Option::as_deref).unwrap_or(&content.method),
         flags,
         timeout: terms.timeout(),
         made_at: if terms.counts_progress() { context.now() } else { progress_at },
@@ -114,15 +118,38 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
     Some(())
 }
 
+/// A host of release 0.3.0 ignores prerequisites. Every later release offers features.
+fn ignores_prerequisites(context: &Context) -> bool {
+    context.link.get_features().is_empty()
+}
+
+/// Whether `call` must wait for the answer to a prerequisite, which its host would not check.
+#[inline(never)]
+fn awaits_prerequisite(context: &Context, id: ReferenceId, call: &Call) -> bool {
+    let is_unanswered =
+        |earlier: &Prerequisite| context.tables.references[id].calls.find_sent(earlier.get_position()).is_some();
+    ignores_prerequisites(context) && !call.lacks_prerequisite() && call.prerequisites().iter().any(is_unanswered)
+}
+
+/// Returns the method name of a call that its host must refuse for a dropped prerequisite, if it would not by itself. Every
+/// release refuses an overlong name, and the gifts behind the call need that refusal.
+#[inline(never)]
+fn find_refused_name(context: &Context, prerequisites: &[Prerequisite]) -> Option<String> {
+    (ignores_prerequisites(context) && prerequisites.iter().any(Prerequisite::is_dropped))
+        .then(|| "$".repeat(MAX_METHOD_NAME_BYTES + 1))
+}
+
 /// Returns whether `call` can be sent now.
 fn request_credit(context: &mut Context, id: ReferenceId, call: CallId) -> bool {
     let is_suspended =
         restart::find_withheld_position(context, id).is_some_and(|end| end <= context.tables.calls[call].position);
+    let record = &context.tables.calls[call];
+    let is_dependent = !record.prerequisites().is_empty() && awaits_prerequisite(context, id, record);
     let has_token = context.tables.references[id].token.is_some();
     let is_withheld = has_token && !is_suspended && restoration::withhold_calls(context, id);
     let (call, reference) = (&context.tables.calls[call], &mut context.tables.references[id]);
     let must_wait = match reference.state {
-        _ if is_suspended => true,
+        _ if is_suspended || is_dependent => true,
         State::Confirmed { .. } => is_withheld,
         // Gifts and streams cannot be taken back from a callee that turns out not to be the host.
         State::Promised | State::Unconfirmed { .. } if reference.is_recallable() => {
