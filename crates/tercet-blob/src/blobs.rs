@@ -25,6 +25,8 @@ use crate::{BlobConfig, BlobError, BlobRef, BlobStatistics, Fetch, Storage, remo
 /// A save holds five descriptors, so saves use less than the quarter of the limit that the node's connections leave.
 const DESCRIPTOR_LIMIT_PER_SAVE: u64 = 32;
 
+static SAVE_PERMITS: RacyLazy<ProcessLocal<PeerSemaphore>> = RacyLazy::new(ProcessLocal::new);
+
 /// Hosts and fetches blobs for one node. Clones share the upload limit and the counters.
 ///
 /// Its asynchronous methods need a tokio runtime with timers. Fetched copies are served on it in the background, also after
@@ -135,9 +137,13 @@ impl Blobs {
 
     /// Waits until the process has the descriptors for another partial file, within the share of the blob's host.
     pub(crate) async fn acquire_save_permit(&self, host_id: Option<NodeId>) -> impl Send + Sync {
-        static PERMITS: RacyLazy<ProcessLocal<PeerSemaphore>> = RacyLazy::new(ProcessLocal::new);
         let descriptor_limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
-        PERMITS.get().acquire_one((descriptor_limit / DESCRIPTOR_LIMIT_PER_SAVE).max(1) as usize, host_id).await
+        SAVE_PERMITS.get().acquire_one((descriptor_limit / DESCRIPTOR_LIMIT_PER_SAVE).max(1) as usize, host_id).await
+    }
+
+    /// Returns whether a save of this process waits in [`acquire_save_permit`](Self::acquire_save_permit).
+    pub(crate) fn has_queued_saves() -> bool {
+        SAVE_PERMITS.get().has_waiters()
     }
 
     pub(crate) fn create_member(&self, blob: &BlobRef, content: &Arc<Content>, metadata: Metadata) -> Member {

@@ -1,5 +1,6 @@
 //! The fetch of one blob.
 
+use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use crate::layout::{Layout, MAX_BLOB_BYTES};
 use crate::mesh::{Member, download_pieces};
 use crate::monitor::{Monitor, report_during};
 use crate::origin::{Body, Opening, Origin, RECONNECT_DELAY};
-use crate::partial::PartialFile;
+use crate::partial::{FileVersion, PartialFile};
 use crate::piece_set::PieceSet;
 use crate::storage::{MemoryStorage, run_cancellable};
 use crate::transfer::receive_inline;
@@ -25,6 +26,8 @@ use crate::{BlobError, BlobHash, BlobRef, Blobs, Description, Storage};
 const DEFAULT_MAX_MEMORY_BYTES: u64 = 1 << 30;
 /// A fetch that has received no byte for this long leaves its partial file to one that waits for it.
 const SUPERSEDE_DELAY: Duration = Duration::from_secs(3);
+/// A save that has waited this long for its permit or lock tells the blob's host that it has started.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(50);
 
 /// A fetch that has not started. Set its options, and then call [`save`](Self::save), [`to_bytes`](Self::to_bytes) or
 /// [`write_to`](Self::write_to). Dropping their future cancels it.
@@ -53,6 +56,12 @@ pub struct Progress {
     pub verified_bytes: u64,
     /// The blob's length.
     pub length: u64,
+}
+
+enum SaveOutcome {
+    Saved(Description),
+    /// The host has not answered while other saves waited for a permit. This has the version of the destination.
+    Suspended(Option<FileVersion>),
 }
 
 impl Fetch {
@@ -177,17 +186,40 @@ impl Fetch {
         self.monitor.compute_reconnect_time(self.reconnect_timeout, self.blobs.node().config().stream_queue_timeout)
     }
 
-    /// The blob is opened only under the lock, so no save overtakes an earlier one, and no stream waits unread.
     async fn save_file(&mut self, path: &Path) -> Result<Description, BlobError> {
+        let mut suspended_version = None;
+        loop {
+            let blob = self.origin.connect(self.blobs.node(), &self.metadata).await?;
+            match self.attempt_save(blob.clone(), path, suspended_version).await? {
+                SaveOutcome::Saved(description) => return Ok(description),
+                SaveOutcome::Suspended(version) => suspended_version = Some(version),
+            }
+            // This waits for the host without a permit.
+            self.open(blob, MAX_BLOB_BYTES).await?;
+        }
+    }
+
+    /// The blob is opened only under the lock, so no save overtakes an earlier one, and no stream waits unread.
+    ///
+    /// A save is suspended at most once. It is superseded if the destination then no longer has `suspended_version`.
+    async fn attempt_save(
+        &mut self,
+        blob: BlobRef,
+        path: &Path,
+        suspended_version: Option<Option<FileVersion>>,
+    ) -> Result<SaveOutcome, BlobError> {
         let (blobs, reporter) = (self.blobs.clone(), self.monitor.reporter.clone());
-        let blob = self.origin.connect(blobs.node(), &self.metadata).await?;
         if blob.object_id().is_none() {
             blob.ready().await?;
         }
         let host_id = blob.object_id().map(|id| id.host());
         // Both waits end when other saves do, which have timeouts of their own.
-        let _permit = report_during(reporter.as_ref(), blobs.acquire_save_permit(host_id)).await;
-        let file = Arc::new(report_during(reporter.as_ref(), PartialFile::lock(path)).await?);
+        let lock_file = async { (blobs.acquire_save_permit(host_id).await, PartialFile::lock(path).await) };
+        let (_permit, file) = tokio::select! {
+            output = report_during(reporter.as_ref(), lock_file) => output,
+            never = announce_save(&blob) => match never {},
+        };
+        let file = Arc::new(file?);
         let mut state = scopeguard::guard((self, file), |(fetch, file)| match fetch.has_verified_bytes(&file) {
             true => blobs.schedule_expiry(file.destination_directory()),
             false => {
@@ -196,15 +228,17 @@ impl Fetch {
         });
         let (fetch, file) = &mut *state;
         let result = tokio::select! {
-            result = fetch.complete_file(blob, file) => result,
+            result = fetch.complete_file(blob, file, suspended_version) => result,
             () = file.keep_lock() => Err(BlobError::Superseded),
         };
-        let is_kept = result.as_ref().is_err_and(|error| match error {
+        let is_kept = match &result {
             // A full disk needs the space back.
-            BlobError::Io(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => false,
-            BlobError::InvalidData(_) => false,
+            Err(BlobError::Io(error)) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                false
+            }
+            Ok(SaveOutcome::Saved(_)) | Err(BlobError::InvalidData(_)) => false,
             _ => fetch.has_verified_bytes(file) && file.can_be_continued(),
-        });
+        };
         if !is_kept {
             let (_, file) = ScopeGuard::into_inner(state);
             _ = tokio::task::spawn_blocking(move || file.remove()).await;
@@ -217,11 +251,26 @@ impl Fetch {
         self.monitor.verified_bytes.map_or(file.is_adopted, |byte_count| byte_count > 0)
     }
 
-    async fn complete_file(&mut self, blob: BlobRef, file: &Arc<PartialFile>) -> Result<Description, BlobError> {
+    async fn complete_file(
+        &mut self,
+        blob: BlobRef,
+        file: &Arc<PartialFile>,
+        suspended_version: Option<Option<FileVersion>>,
+    ) -> Result<SaveOutcome, BlobError> {
+        if suspended_version.is_some_and(|version| version != file.read_destination_version()) {
+            return Err(BlobError::Superseded);
+        }
         let has_waiter = || file.has_waiter();
+        let must_yield = || has_waiter() || (suspended_version.is_none() && Blobs::has_queued_saves());
         let (description, body) = tokio::select! {
+            biased;
             result = self.open(blob, MAX_BLOB_BYTES) => result?,
-            () = tokio::time::sleep(SUPERSEDE_DELAY).then(|()| wait_for_waiter(has_waiter)) => return Err(BlobError::Superseded),
+            () = tokio::time::sleep(SUPERSEDE_DELAY).then(|()| wait_for_waiter(must_yield)) => {
+                return match suspended_version.is_some() || has_waiter() {
+                    true => Err(BlobError::Superseded),
+                    false => Ok(SaveOutcome::Suspended(file.read_destination_version())),
+                };
+            }
         };
         let (loaded_file, lifetime) = (file.clone(), self.blobs.config().partial_file_lifetime);
         let load = run_cancellable(move |cancellation| {
@@ -232,7 +281,7 @@ impl Fetch {
         let member = self.download(&content, body, has_waiter).await?;
         report_during(self.monitor.reporter.as_ref(), file.commit(&content, self.is_replaced.clone())).await?;
         member.into_iter().for_each(|member| self.blobs.serve_in_background(member, 0));
-        Ok(description)
+        Ok(SaveOutcome::Saved(description))
     }
 
     /// `storage` holds `memory_bytes` while the copy is served.
@@ -294,6 +343,13 @@ impl Fetch {
             };
         }
     }
+}
+
+/// Lets a host that shuts down accept the later `open_blob` of a small blob.
+async fn announce_save(blob: &BlobRef) -> Infallible {
+    tokio::time::sleep(ANNOUNCEMENT_DELAY).await;
+    _ = blob.get_description().cancel_on_drop().await;
+    std::future::pending().await
 }
 
 async fn wait_for_waiter(has_waiter: impl Fn() -> bool) {

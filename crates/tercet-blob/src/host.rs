@@ -89,7 +89,12 @@ impl Drop for HostedBlob {
 
 impl Blob for HostedBlob {
     async fn get_description(&self, context: Context) -> Description {
-        self.wait_for_copy(&context).await.content.description()
+        let description = self.wait_for_copy(&context).await.content.description();
+        // A save that waits for its turn announces itself with this call, and then needs only `open_blob`.
+        if description.length <= MAX_INLINE_BYTES {
+            context.mark_as_transfer();
+        }
+        description
     }
 
     async fn open_blob(&self, context: Context) -> OpenedBlob {

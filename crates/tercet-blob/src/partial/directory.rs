@@ -61,9 +61,9 @@ impl PartialDirectory {
         })
     }
 
-    /// Returns the names of the partial files by their stem.
-    pub fn list_files(&self) -> io::Result<HashMap<String, Vec<String>>> {
-        list_files(&self.directory)
+    /// Returns the names of the partial files that start with `prefix`, by their stem.
+    pub fn list_files(&self, prefix: &str) -> io::Result<HashMap<String, Vec<String>>> {
+        list_files(&self.directory, prefix)
     }
 
     pub fn remove_if_empty(&self) {
@@ -101,16 +101,17 @@ fn is_own_user(parent: &Arc<Directory>, user_id: u32) -> io::Result<bool> {
 /// Removes only partial files, since its owner can have given any directory this name. Returns whether it is gone.
 fn remove_foreign_directory(parent: &Directory, name: &str) -> bool {
     if let Ok(directory) = parent.open_directory(name) {
-        let names = list_files(&directory).unwrap_or_default().into_values().flatten();
+        let names = list_files(&directory, "").unwrap_or_default().into_values().flatten();
         names.for_each(|name| _ = directory.remove_file(name));
     }
     matches!(unlinkat(parent.as_file(), name, AtFlags::REMOVEDIR), Ok(()) | Err(Errno::NOENT))
 }
 
-fn list_files(directory: &Directory) -> io::Result<HashMap<String, Vec<String>>> {
+fn list_files(directory: &Directory, prefix: &str) -> io::Result<HashMap<String, Vec<String>>> {
     let mut files = HashMap::<_, Vec<_>>::new();
     for name in directory.list_names()? {
         if let Ok(name) = OsString::into_string(name?)
+            && name.starts_with(prefix)
             && let Some((stem, extension)) = name.split_once('.')
             && stem.len() == STEM_LENGTH
             && stem.bytes().all(|byte| byte.is_ascii_hexdigit())

@@ -24,7 +24,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::OFlags;
-use tercet::__private::{Destination, Directory, DurableFile, StagedFile, Writeback};
+use tercet::__private::{Destination, Directory, DurableFile, OpenFileId, StagedFile, Writeback};
 use tercet::PreparedSave;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -47,6 +47,11 @@ const RACE_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The holder of a lock that has had no heartbeat for this long is taken to be paused.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A save stops its search for expired files after this many others, so that concurrent saves do not all examine one another's.
+const MAX_RECENT_NEIGHBORS: usize = 16;
+
+/// The identity and the modification time of a file. A later file can reuse the former.
+pub(crate) type FileVersion = (OpenFileId, SystemTime);
 
 /// The data file is unlocked first, so that the next holder of `lock` can continue it.
 pub(crate) struct PartialFile {
@@ -165,13 +170,24 @@ impl PartialFile {
         self.lock.remove_files(std::slice::from_ref(&self.data_name));
     }
 
+    /// Returns `None` if the destination does not exist.
+    pub fn read_destination_version(&self) -> Option<FileVersion> {
+        let metadata = self.destination_directory().join(&self.destination.name).metadata().ok()?;
+        Some((OpenFileId::new(&metadata), metadata.modified().ok()?))
+    }
+
     pub fn destination_directory(&self) -> &Path {
         self.destination.directory.path()
     }
 
     /// Like [`remove_expired_partial_files`], for the directory of these files. It blocks.
     pub fn remove_expired_neighbors(&self, lifetime: Duration) {
-        _ = remove_expired_files(&self.lock.group.directory, lifetime, Some(&self.lock.group.stem));
+        _ = remove_expired_files(
+            &self.lock.group.directory,
+            lifetime,
+            Some(&self.lock.group.stem),
+            MAX_RECENT_NEIGHBORS,
+        );
     }
 
     /// Sizes the files for `description`, and returns their content without any piece.
@@ -238,7 +254,12 @@ fn adopt_data_file(group: &FileGroup, data_name: &str, destination: &Destination
         (!is_shared && directory.rename_file(name, data_name).is_ok()).then_some(file)
     };
     let mut adopted_file = None;
-    for name in directory.list_files()?.remove(&group.stem).unwrap_or_default().iter().filter(|name| is_data_file(name))
+    for name in directory
+        .list_files(&group.stem)?
+        .remove(&group.stem)
+        .unwrap_or_default()
+        .iter()
+        .filter(|name| is_data_file(name))
     {
         adopted_file = adopted_file.or_else(|| adopt_file(name));
         _ = directory.remove_file(name);
@@ -251,10 +272,12 @@ fn adopt_data_file(group: &FileGroup, data_name: &str, destination: &Destination
 ///
 /// Every `save` into a directory does this with
 /// [`partial_file_lifetime`](crate::BlobConfig::partial_file_lifetime), and so does a process whose fetch has been
-/// interrupted for that long.
+/// interrupted for that long. A `save` stops after 16 fetches whose files remain.
 pub fn remove_expired_partial_files(directory: impl AsRef<Path>, lifetime: Duration) -> io::Result<usize> {
     let remove_files = |parent: Arc<Directory>| {
-        PartialDirectory::open_all(&parent).map(|found| remove_expired_files(&found?.into(), lifetime, None)).sum()
+        PartialDirectory::open_all(&parent)
+            .map(|found| remove_expired_files(&found?.into(), lifetime, None, usize::MAX))
+            .sum()
     };
     match Directory::open(directory.as_ref()).map(Arc::new).and_then(remove_files) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
@@ -266,13 +289,18 @@ fn remove_expired_files(
     directory: &Arc<PartialDirectory>,
     lifetime: Duration,
     own_stem: Option<&str>,
+    max_remaining_count: usize,
 ) -> io::Result<usize> {
     let is_recent = |name: &String| {
         let modified_at = directory.path().join(name).metadata().and_then(|metadata| metadata.modified());
         modified_at.is_ok_and(|time| time.elapsed().unwrap_or_default() < lifetime)
     };
     let mut remaining_count = 0;
-    for (stem, mut names) in directory.list_files()? {
+    // Their order is random, so later calls reach the others.
+    for (stem, mut names) in directory.list_files("")? {
+        if remaining_count == max_remaining_count {
+            break;
+        }
         let is_expired = Some(&*stem) != own_stem && !names.iter().any(is_recent);
         let group = FileGroup { directory: directory.clone(), stem };
         // The first attempt can only remove a tree file that has another link.
@@ -304,4 +332,22 @@ fn check_free_space(file: &File, length: u64) -> io::Result<()> {
         return Err(io::Error::new(ErrorKind::StorageFull, message));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn search_for_expired_files_stops_at_its_limit_of_recent_ones_only() -> io::Result<()> {
+        let root = tempfile::tempdir()?;
+        let directory = Arc::new(PartialDirectory::create(&Directory::open(root.path())?.into())?);
+        for index in 0..5 {
+            File::create(directory.path().join(format!("{index:032x}.tree")))?;
+        }
+        assert_eq!(remove_expired_files(&directory, Duration::MAX, None, 2)?, 2);
+        assert_eq!(remove_expired_files(&directory, Duration::ZERO, None, 2)?, 0);
+        assert_eq!(root.path().read_dir()?.count(), 0);
+        Ok(())
+    }
 }

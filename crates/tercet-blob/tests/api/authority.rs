@@ -13,12 +13,12 @@ use tokio::io::AsyncReadExt;
 
 use crate::support::*;
 
-async fn join_blob(gift: &BlobRef, source: Option<SourceRef>) -> Result<Joined> {
+pub async fn join_blob(gift: &BlobRef, source: Option<SourceRef>) -> Result<Joined> {
     gift.join(Location::default(), source).await?.map_err(|message| anyhow!(message))
 }
 
 /// Reads the first of eight pieces.
-async fn read_first_piece(source: &SourceRef) -> Result<u64> {
+pub async fn read_first_piece(source: &SourceRef) -> Result<u64> {
     let mut stream = source.read(vec![1].into(), 0, None).await?.map_err(|message| anyhow!(message))?;
     Ok(tokio::io::copy_buf(&mut stream, &mut tokio::io::sink()).await?)
 }
@@ -103,6 +103,20 @@ async fn revocation_ends_access_to_later_recipients_that_have_greeted_the_holder
         assert!(read_first_piece(source).await.is_err());
     }
     Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the holder has read a peer's copy")]
+async fn eviction_ends_access_to_peers_at_once() {
+    let read_after_eviction = async {
+        let config = BlobConfig { source_lifetime: 5 * TEST_TIMEOUT, ..BlobConfig::default() };
+        let ((host, blob, _seed), holder) = (start_seeded_blob(config).await?, start_node().await?);
+        let source = join_blob(&give_blob(&blob, &holder).await?, None).await?.peers.introductions.remove(0).source;
+        read_first_piece(&source).await?;
+        host.node().evict(holder.node().id());
+        anyhow::Ok(read_first_piece(&source).await)
+    };
+    assert!(read_after_eviction.await.unwrap().is_err(), "the holder has read a peer's copy");
 }
 
 #[tokio::test]

@@ -6,13 +6,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tercet::{Node, NodeKey, ReferenceError, Remote};
+use tercet_blob::protocol::OfferRequest;
 use tercet_blob::{BlobConfig, BlobError, BlobHash, BlobRef, Blobs};
 
 use crate::address::allocate_address;
+use crate::authority::{join_blob, read_first_piece};
 use crate::support::*;
 
 /// Starts the node with the state in `directory`, whose loader hosts the file `content` there.
@@ -102,6 +104,48 @@ async fn revocation_during_a_restart_fails_the_fetch() -> Result<()> {
     let result = tokio::time::timeout(TEST_TIMEOUT, fetch).await??;
     assert!(matches!(result, Err(BlobError::Reference(ReferenceError::Revoked))), "{result:?}");
     Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the holder has read a peer's copy")]
+async fn revocation_ends_access_to_a_peer_that_the_previous_process_has_introduced() {
+    let read_after_revocation = async {
+        let (directory, content, address) = (tempfile::tempdir()?, create_content(0, MIB), allocate_address());
+        std::fs::write(directory.path().join("content"), &content)?;
+        let (host, _) = start_host(directory.path(), address).await?;
+        let config = BlobConfig { source_lifetime: 5 * TEST_TIMEOUT, ..BlobConfig::default() };
+        let blob = host.host_persistent(1.into(), Blobs::new(&host, config).host_bytes(content).await?)?;
+        let (giver, holder) = (start_node().await?, start_node().await?);
+        let seed = start_node_with(BlobConfig { serve_timeout: 5 * TEST_TIMEOUT, ..BlobConfig::default() }).await?;
+        fetch_gift(&blob, &seed).await?;
+        let (revocable, revoker) = give_blob(&blob, &giver).await?.revocable();
+        let gift = give_blob(&revocable, &holder).await?;
+        let source = join_blob(&gift, None).await?.peers.introductions.remove(0).source;
+        read_first_piece(&source).await?;
+        host.shutdown_within(Duration::ZERO).await;
+        drop((host, blob));
+        let _host = start_host(directory.path(), address).await?;
+        revoker.revoke().await?;
+        anyhow::Ok(read_first_piece(&source).await)
+    };
+    assert!(read_after_revocation.await.unwrap().is_err(), "the holder has read a peer's copy");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the restart has not waited for the fetch")]
+async fn grace_period_of_a_planned_restart_waits_for_a_fetch_between_two_ranges() {
+    let measure_restart = async {
+        let (directory, recipient) = (tempfile::tempdir()?, start_node().await?);
+        let (host, _) = start_host(directory.path(), allocate_address()).await?;
+        let blob = Blobs::new(&host, BlobConfig::default()).host_bytes(create_content(0, MIB)).await?;
+        let source = give_blob(&blob, &recipient).await?.open_blob().await?.source.context("no source")?;
+        let request = OfferRequest { missing: vec![0xff].into(), is_import: false, ended_offer: None };
+        source.request_offer(request).await?.map_err(anyhow::Error::msg)?;
+        let start = std::time::Instant::now();
+        host.shutdown_for_restart(TEST_TIMEOUT).await;
+        anyhow::Ok(start.elapsed())
+    };
+    assert!(measure_restart.await.unwrap() >= TEST_TIMEOUT, "the restart has not waited for the fetch");
 }
 
 #[tokio::test]

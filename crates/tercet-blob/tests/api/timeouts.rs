@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,11 +38,16 @@ impl Storage for SlowZeros {
 #[tercet::interface(concurrent)]
 trait Store {
     async fn put(&self, blob: BlobRef) -> bool;
+    async fn save_blob(&self, blob: BlobRef, path: PathBuf) -> bool;
 }
 
 impl Store for Blobs {
     async fn put(&self, blob: BlobRef) -> bool {
         self.fetch(&blob).to_bytes().await.is_ok()
+    }
+
+    async fn save_blob(&self, blob: BlobRef, path: PathBuf) -> bool {
+        self.fetch(&blob).save(path).await.is_ok()
     }
 }
 
@@ -100,6 +106,36 @@ async fn shutdown_of_an_uploader_waits_for_its_upload() -> Result<()> {
     };
     assert!(tokio::join!(biased; client.node().shutdown_within(TEST_TIMEOUT), open_gate, call).2?);
     Ok(())
+}
+
+/// Shuts an uploader down while the save of its blob of `length` bytes waits for a lock. Returns whether that save succeeds.
+async fn shut_down_during_queued_upload(length: usize) -> Result<bool> {
+    let (client, server, directory) = (start_node().await?, start_node().await?, tempfile::tempdir()?);
+    let (store, path) = (StoreRef::new(server.node(), server.clone()), directory.path().join("blob"));
+    let store: StoreRef = client.node().connect(&server.node().publish("store", &store)?).await?;
+    // A save that is no longer polled keeps its lock for 5 s.
+    let (stalled_blob, _gate) = GatedStorage::host(&server, &create_content(0, 1000), 0).await?;
+    let mut stalled_save = Box::pin(server.fetch(&stalled_blob).save(&path));
+    tokio::select! {
+        result = &mut stalled_save => anyhow::bail!("the stalled save has ended with {result:?}"),
+        result = wait_until(|| find_partial_file(directory.path(), "data").is_some()) => result?,
+    }
+    let call = store.save_blob(client.host_bytes(create_content(1, length)).await?, path.clone());
+    wait_until(|| client.node().statistics().counters.calls_handled > 0).await?;
+    let release_lock = async { drop(stalled_save) };
+    Ok(tokio::join!(biased; client.node().shutdown_within(TEST_TIMEOUT), release_lock, call).2?)
+}
+
+#[tokio::test]
+async fn shutdown_of_an_uploader_waits_for_a_small_upload_whose_save_is_queued() -> Result<()> {
+    assert!(shut_down_during_queued_upload(1000).await?);
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the upload has failed")]
+async fn shutdown_of_an_uploader_waits_for_a_large_upload_whose_save_is_queued() {
+    assert!(shut_down_during_queued_upload(MIB).await.unwrap(), "the upload has failed");
 }
 
 #[tokio::test]

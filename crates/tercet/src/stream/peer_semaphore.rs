@@ -95,7 +95,8 @@ impl PeerSemaphore {
         self.acquire(capacity, Demand { peer, request: None, count: 1 }).await
     }
 
-    pub(super) fn has_waiters(&self) -> bool {
+    /// Returns whether any peer waits for a permit.
+    pub fn has_waiters(&self) -> bool {
         self.0.lock().accounts.values().any(|account| !account.waiters.is_empty())
     }
 
