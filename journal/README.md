@@ -233,6 +233,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 
 | Entry | Symptom |
 |---|---|
+| [concurrent-expiry-searches](bugs/blobs/concurrent-expiry-searches.md) | Concurrent small saves into one directory took 12 times the CPU time |
 | [delaying-gateways](bugs/blobs/delaying-gateways.md) | A healthy recipient almost stopped beside an idle host |
 | [destructor-under-lock](bugs/blobs/destructor-under-lock.md) | An application's `Storage` could be dropped under the uploader's lock |
 | [directed-cases-of-python-and-the-command](bugs/blobs/directed-cases-of-python-and-the-command.md) | Directed cases of blobs in Python and the command |
@@ -242,7 +243,9 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [forked-save](bugs/blobs/forked-save.md) | A forked child inherited the permits and locks of blob saves |
 | [linked-partial-file](bugs/blobs/linked-partial-file.md) | A later `save` truncated a confirmed file through a second link |
 | [lost-write-error](bugs/blobs/lost-write-error.md) | A blob's `save` returned `Ok` for a corrupt file after one failed write |
+| [permits-of-dead-hosts](bugs/blobs/permits-of-dead-hosts.md) | Saves whose hosts were down blocked every other save |
 | [queued-fetch](bugs/blobs/queued-fetch.md) | A fetch that waited for its host's admission timed out, or failed at a short restart |
+| [queued-upload-at-shutdown](bugs/blobs/queued-upload-at-shutdown.md) | A shutdown failed the small uploads whose saves were queued |
 | [removed-directory](bugs/blobs/removed-directory.md) | A `save` into a removed directory never ended |
 | [resumed-save-after-takeover](bugs/blobs/resumed-save-after-takeover.md) | A paused save reports a missing file after its lock was broken |
 | [revoked-holder](bugs/blobs/revoked-holder.md) | A revoked holder read a blob from its peers for 30 s |
