@@ -653,6 +653,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 |---|---|
 | [blocking-job-after-takeover](bugs/restarts/blocking-job-after-takeover.md) | A predecessor's blocking job overwrites a write that its successor has confirmed |
 | [calls-lost-in-a-restart](bugs/restarts/calls-lost-in-a-restart.md) | A planned restart loses calls that a shutdown completes |
+| [crash-after-a-rollback](bugs/restarts/crash-after-a-rollback.md) | A crash of release 0.4.0 after a rollback makes the next upgrade lose every reference |
 | [drain-after-takeover](bugs/restarts/drain-after-takeover.md) | A successor's drain ignores inherited certificates |
 | [eviction-panic](bugs/restarts/eviction-panic.md) | A remote eviction on a full disk aborts its node |
 | [extended-gift-lifetimes](bugs/restarts/extended-gift-lifetimes.md) | Restarts extended a gift's lifetime |

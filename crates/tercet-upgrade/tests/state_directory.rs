@@ -8,9 +8,10 @@ mod memory_directory;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tercet::{AdministrationRef, CallError, Node, ReferenceError, RejectReason, Remote, SessionError, Uri};
+use tercet::{AdministrationRef, CallError, Grant, Node, ReferenceError, RejectReason, Remote, SessionError, Uri};
 use tercet_upgrade::LogRef;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
@@ -132,6 +133,41 @@ async fn neither_release_restores_a_gift_that_the_other_has_revoked() -> Result<
         read_after_restart(&log).await?;
         resume_sender.send(())?;
         assert_eq!(holder.await??, Err(CallError::NotExecuted(RejectReason::BrokenReference(ReferenceError::Revoked))));
+    }
+    Ok(())
+}
+
+/// Release 0.4.0 ignores the boot time in a token, and the `Expedite` frames of a holder with several waiting references.
+#[tokio::test]
+#[ignore = "needs the previous release; run scripts/check-upgrade"]
+async fn upgrades_and_rollbacks_keep_the_lifetimes_of_gifts() -> Result<()> {
+    for is_current in [false, true] {
+        let (directory, address) = (memory_directory::create_memory_directory("state"), address::allocate_address());
+        let predecessor = Host::start(!is_current, directory.path(), address).await?;
+        let ((_giver, log), recipient) = (predecessor.connect_holder().await?, Node::builder().start().await?);
+        let give_log = async |lifetime| {
+            let certificate = log.restrict(Grant::new().lifetime(lifetime)).issue_certificate(recipient.id()).await?;
+            anyhow::Ok(recipient.redeem::<LogRef>(certificate))
+        };
+        let mut gifts = Vec::new();
+        for _ in 0..8 {
+            gifts.push(give_log(Duration::from_hours(1)).await?);
+            gifts[gifts.len() - 1].read().await?;
+        }
+        let short_gift = give_log(Duration::from_secs(2)).await?;
+        // It can have expired already on a loaded machine.
+        _ = short_gift.read().await;
+        let expiry = tokio::time::sleep(Duration::from_secs(3));
+
+        let _successor = Host::start(is_current, directory.path(), address).await?;
+        for (gift, call) in Vec::from_iter(gifts.iter().map(|gift| (gift, gift.read()))) {
+            // A holder that has missed the suspension transmits its call to the predecessor.
+            let result = call.await;
+            ensure!(matches!(result, Ok(_) | Err(CallError::OutcomeUnknown(_))), "{result:?}");
+            gift.read().await.with_context(|| format!("is_current = {is_current}"))?;
+        }
+        expiry.await;
+        ensure!(short_gift.read().await.is_err(), "the expired gift works, with is_current = {is_current}");
     }
     Ok(())
 }

@@ -24,7 +24,7 @@ A replacement renames the marker before it renames `state.new`, and a start fini
 the check needs no exception for one.
 
 Release 0.4.0 ignores the marker's content, and still finds its own identity in `state`. An empty marker means that it has written the directory, which
-is then judged by that identity. It renames the marker last, so an empty marker may also name an older file.
+is then judged by that identity. It renames the marker last, so a marker may also name an older file, if `state` still has its own identity.
 
 ## Options that lost
 

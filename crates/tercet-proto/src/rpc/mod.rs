@@ -68,7 +68,7 @@ pub use self::lifecycle::Phase;
 pub use self::partition::RestartProgress;
 pub use self::persistence::{
     FilePosition, HandoverError, HandoverRecord, ObjectKey, ObjectKeyError, StateDecoder, StateFile, StateFileError,
-    StateWrite, StoredState, set_file_identity,
+    StateWrite, StoredState, has_file_identity, set_file_identity,
 };
 pub use self::prerequisite::Prerequisite;
 pub use self::revocation_watch::{RevocationScope, RevocationWatch};

@@ -78,9 +78,10 @@ async fn directory_that_lacks_nothing_keeps_its_references() {
         "chmod -R g+r tercet; touch tercet/*",
         "rm tercet/lock",
         EMPTY_MARKER,
-        // A crash between the two renames of a replacement, in this release and in 0.4.0.
+        // A crash between the two renames of a replacement: in this release, and in 0.4.0 before and after an upgrade.
         "mv tercet/state tercet/state.new; echo earlier >tercet/state",
         "mv tercet/length-* tercet/length-1-1-100; truncate --size 0 tercet/length-*",
+        "mv tercet/length-* tercet/length-1-1-100",
         "echo incomplete >tercet/state.new",
     ] {
         if script.contains("length-1-1") && host.get_path("tercet").metadata().unwrap().created().is_err() {
@@ -99,6 +100,13 @@ async fn directory_keeps_its_references_after_a_rollback_and_another_upgrade() {
     host.restart().await;
     write_entry(&host).await;
     assert_eq!(restart_after_script(&mut host, "cp marker tercet/length-*").await, Ok(0));
+}
+
+/// The copy may lack entries of release 0.4.0, which the marker's content does not record.
+#[tokio::test]
+async fn copy_of_the_state_file_beside_its_marker_refuses_every_token() {
+    let mut host = Host::start("").await;
+    assert_eq!(restart_after_script(&mut host, "cp tercet/state copy; mv copy tercet/state").await, REFUSED);
 }
 
 #[tokio::test]

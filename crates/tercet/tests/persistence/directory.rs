@@ -196,3 +196,19 @@ async fn lock_survives_a_read_and_the_removal_of_its_file() {
         assert!(error.contains("another process has locked it"), "{error}");
     }
 }
+
+/// K553.
+#[tokio::test]
+#[should_panic(expected = "the child has kept the lock")]
+async fn forked_child_keeps_no_lock_of_a_killed_host() {
+    let mut host = Host::start("").await;
+    let _child_input = host.process.as_mut().unwrap().stdin.take();
+    host.connect(&start_node().await).await.fork_child().await.unwrap();
+    host.kill().await;
+    // Only the lock can then refuse a successor.
+    std::fs::remove_file(host.get_path("tercet/handover")).unwrap();
+    if let Err(error) = create_builder(&host.get_path("tercet")).start().await {
+        assert!(!error.to_string().contains("another process has locked it"), "the child has kept the lock");
+        panic!("{error}");
+    }
+}

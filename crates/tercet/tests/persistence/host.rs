@@ -52,6 +52,8 @@ pub trait Store {
     async fn issue_gift(&self, context: Context, key: u64, recipient: NodeId) -> Certificate;
     async fn evict(&self, context: Context, peer: NodeId) -> Result<usize, String>;
     async fn count_loads(&self) -> u32;
+    /// The child keeps the host's descriptors until its standard input ends.
+    async fn fork_child(&self);
 }
 
 #[interface]
@@ -118,6 +120,20 @@ impl Store for FileStore {
 
     async fn count_loads(&self) -> u32 {
         LOAD_COUNT.load(Relaxed)
+    }
+
+    #[expect(unsafe_code, reason = "`fork` has no safe wrapper")]
+    async fn fork_child(&self) {
+        use nix::libc;
+        // SAFETY: the child makes only async-signal-safe calls, and `read` writes at most the buffer's one byte.
+        unsafe {
+            let child_id = libc::fork();
+            if child_id == 0 {
+                libc::read(libc::STDIN_FILENO, [0_u8].as_mut_ptr().cast(), 1);
+                libc::_exit(0);
+            }
+            assert!(child_id > 0, "cannot fork: {}", io::Error::last_os_error());
+        }
     }
 }
 

@@ -76,6 +76,34 @@ async fn load_is_repeated_if_another_instance_has_run_meanwhile() {
     assert_eq!(loaded.unwrap().pass_gate().await, Ok(2));
 }
 
+/// K550.
+#[tokio::test]
+#[should_panic(expected = "a call has run during a load of its key")]
+async fn hosted_object_runs_no_call_during_a_load_of_its_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let (builder, _gate, count) = add_gated_loader(create_builder(directory.path()));
+    let node = builder.start().await.unwrap();
+    assert!(node.load_persistent::<ProbeRef>(1.into()).now_or_never().is_none());
+    wait_until(|| count.load(Relaxed) == 1).await;
+    if let Ok(probe) = node.host_persistent(1.into(), create_probe(&node, 9)) {
+        assert!(probe.pass_gate().await.is_err(), "a call has run during a load of its key");
+    }
+}
+
+/// K551.
+#[tokio::test]
+#[should_panic(expected = "the shutdown has not dropped the object")]
+async fn shutdown_drops_a_persistent_object_whose_handler_never_returns() {
+    let (directory, gate) = (tempfile::tempdir().unwrap(), Arc::new(Semaphore::new(0)));
+    let node = create_builder(directory.path()).start().await.unwrap();
+    let instance = Instance { number: 1, gate: gate.clone() };
+    let _call = node.host_persistent(1.into(), ProbeRef::new(&node, instance)).unwrap().pass_gate();
+    // Local calls start in order.
+    create_probe(&node, 2).pass_gate().await.unwrap();
+    node.shutdown().await;
+    assert_eq!(Arc::strong_count(&gate), 1, "the shutdown has not dropped the object");
+}
+
 #[tokio::test]
 async fn loader_that_panics_or_hangs_fails_its_load() {
     let directory = tempfile::tempdir().unwrap();

@@ -23,7 +23,9 @@ pub use self::handover::{HandoverError, HandoverRecord};
 pub use self::key::{ObjectKey, ObjectKeyError};
 use self::log::{Entry, Stamp, WallTime};
 use self::state_file::{Contents, FileEnd, Record};
-pub use self::state_file::{FilePosition, StateDecoder, StateFile, StateFileError, set_file_identity};
+pub use self::state_file::{
+    FilePosition, StateDecoder, StateFile, StateFileError, has_file_identity, set_file_identity,
+};
 use self::token::StateKeys;
 pub(super) use self::token::{CredentialClaims, MAX_TOKEN_BYTES, TokenClaims, TokenClasses, TokenPeriod};
 use super::lock::lock;

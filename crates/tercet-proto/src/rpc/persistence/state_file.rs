@@ -171,7 +171,7 @@ impl StateDecoder {
         let StateFile { bytes, marker, identity } = file;
         self.update(bytes)?;
         let is_original = match marker.is_empty() {
-            true => bytes[encode_header(0).len()..].starts_with(&encode_identity(identity)),
+            true => has_file_identity(bytes, identity),
             false => self.contents.get_position(self.contents.generation).has_reached_marker(marker, identity),
         };
         Ok(is_original.then_some(self.contents))
@@ -252,6 +252,11 @@ impl FileEnd {
 /// Completes the bytes that replace a state directory's file. `identity` must differ for any copy of that file.
 pub fn set_file_identity(file: &mut [u8], identity: &[u8]) {
     file[encode_header(0).len()..][..IDENTITY_BYTES].copy_from_slice(&encode_identity(identity));
+}
+
+/// Whether [`set_file_identity`] has completed `file` with `identity`.
+pub fn has_file_identity(file: &[u8], identity: &[u8]) -> bool {
+    file.get(encode_header(0).len()..).is_some_and(|rest| rest.starts_with(&encode_identity(identity)))
 }
 
 fn encode_identity(identity: &[u8]) -> Vec<u8> {

@@ -232,6 +232,20 @@ fn add_up_no_extensions_of_a_gift_across_boots() {
     }
 }
 
+/// Each boot follows a downtime of 15 minutes, and starts with the same wall clock (K554).
+#[test]
+#[should_panic(expected = "the gift has outlived its hour")]
+fn end_a_gift_although_each_boot_sets_the_wall_clock_back() {
+    let mut host = Host::create();
+    let (mut lifetime, mut token) = host.renew_gift(None);
+    for boot_number in 0..4_u8 {
+        host = host.restart(START);
+        host.state.set_boot_clock(Time::ZERO, &[boot_number], HOUR / 60);
+        (lifetime, token) = host.renew_gift(Some(&token));
+    }
+    assert!(lifetime.is_zero(), "the gift has outlived its hour");
+}
+
 #[test]
 fn add_no_wait_for_the_lock_to_the_wall_clock() {
     let (key, entropy, now) = (NodeKey::from_bytes([1; 32]), Entropy::from_seed([2; 32]), Time::ZERO + HOUR);

@@ -67,10 +67,13 @@ impl StateDirectory for LockedDirectory {
             let mut file = StateFile { bytes: read_bytes(&state)?, ..StateFile::default() };
             if let Some(marker) = &files.marker {
                 file.marker = read_bytes(&marker.file)?;
-                if !file.marker.is_empty() && marker.names_file(&state)? {
-                    file.identity = marker.identity.clone();
-                } else if file.marker.is_empty() && (marker.names_file(&state)? || marker.names_older_file(&state)?) {
-                    file.identity = files.lock.read_file_identity(&state, marker)?;
+                let file_identity = files.lock.read_file_identity(&state, marker)?;
+                // Release 0.4.0 renames the marker last. A copy is also newer than the named file, but has another identity.
+                if marker.names_file(&state)?
+                    || (marker.names_older_file(&state)?
+                        && tercet_proto::has_file_identity(&file.bytes, &file_identity))
+                {
+                    file.identity = if file.marker.is_empty() { file_identity } else { marker.identity.clone() };
                 }
             }
             Ok(Some(file))

@@ -77,11 +77,14 @@ impl Marker {
 
     fn open(directory: &Directory, name: String) -> io::Result<Self> {
         let file = directory.open_file(&name, OFlags::RDWR | OFlags::CREATE, 0o600)?;
-        let (own_id, directory_id) = (FileId::read(&file)?, FileId::read(directory.as_file())?);
-        let numbers = [directory_id.generation(), Some(own_id.inode), own_id.generation()];
-        let identity = numbers.iter().flat_map(|number| number.unwrap_or(0).to_be_bytes()).collect();
+        let identity = encode_identity(FileId::read(directory.as_file())?, FileId::read(&file)?);
         Ok(Self { file: DurableFile::new(file), name, identity })
     }
+}
+
+fn encode_identity(directory_id: FileId, marker_id: FileId) -> Vec<u8> {
+    let numbers = [directory_id.generation(), Some(marker_id.inode), marker_id.generation()];
+    numbers.iter().flat_map(|number| number.unwrap_or(0).to_be_bytes()).collect()
 }
 
 /// Returns the inode number and the birth time of `file`, as release 0.4.0 writes them.
@@ -97,4 +100,28 @@ fn format_stem(state: &File) -> io::Result<String> {
 fn list_names(directory: &Directory) -> io::Result<Vec<String>> {
     let names = directory.list_names()?.collect::<io::Result<Vec<_>>>()?;
     Ok(names.into_iter().flat_map(|name| name.into_string()).filter(|name| name.starts_with(NAME_PREFIX)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `create_id` returns what a file system reports for the file that it creates as the given number, always on inode 1.
+    fn assert_distinct_identities(create_id: fn(u64) -> FileId) {
+        let [original, copy] = [1, 3].map(|number| encode_identity(create_id(number), create_id(number + 1)));
+        assert_ne!(original, copy, "the copy has the identity of the original");
+    }
+
+    #[test]
+    fn copy_with_reused_inodes_differs_in_its_birth_times_or_handles() {
+        assert_distinct_identities(|number| FileId { inode: 1, birth_time: Some(number), handle_hash: None });
+        assert_distinct_identities(|number| FileId { inode: 1, birth_time: None, handle_hash: Some(number) });
+    }
+
+    /// K552.
+    #[test]
+    #[should_panic(expected = "the copy has the identity of the original")]
+    fn copy_with_reused_inodes_differs_without_birth_times_and_handles() {
+        assert_distinct_identities(|_| FileId { inode: 1, birth_time: None, handle_hash: None });
+    }
 }
