@@ -7,6 +7,8 @@ mod congestion;
 mod cpu_overload;
 mod disk;
 #[cfg(test)]
+mod expected_failures;
+#[cfg(test)]
 mod invariants;
 #[cfg(test)]
 mod kernel_pacing;

@@ -60,6 +60,8 @@ pub struct Network {
     pub random: Random,
     /// What sockets with a pacing rate have sent through a bottleneck.
     pub paced_bytes: usize,
+    /// The TCP connections that all processes have dialled.
+    pub dial_count: usize,
     pub restarts: RestartPlan,
 }
 
@@ -84,6 +86,7 @@ impl Network {
             machines: plan.nodes.iter().enumerate().map(|(index, node)| create_machine(index, node.link)).collect(),
             uplinks: Vec::new(),
             paced_bytes: 0,
+            dial_count: 0,
             random: Random::new(!plan.seed),
             restarts: plan.restarts.clone(),
         }

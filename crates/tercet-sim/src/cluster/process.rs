@@ -105,6 +105,7 @@ impl Platform for Process {
     }
 
     fn dial(&self, address: SocketAddr, _: Option<IpAddr>) -> BoxFuture<io::Result<Box<dyn StreamSocket>>> {
+        self.network.lock().dial_count += 1;
         Box::pin(TcpSocket::connect(self.network.clone(), [self.node, find_node(address)]))
     }
 

@@ -8,6 +8,7 @@ mod certificate_groups;
 mod closed_ports;
 mod deferred_start;
 mod drain;
+mod expected_failures;
 mod frames;
 mod gift_sources;
 mod host_state;
