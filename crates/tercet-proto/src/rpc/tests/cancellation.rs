@@ -630,3 +630,25 @@ fn end_a_call_to_a_silent_giver_in_another_session() {
         |event: &Event| matches!(event, Event::CallEnded { result: Err(error), .. } if *error == expected);
     assert!(network.events[HOST].iter().any(is_interrupted));
 }
+
+/// K610.
+#[test]
+#[should_panic(expected = "the unrelated call has ended with Some(Err(OutcomeUnknown(SilentGiver")]
+fn keep_an_unrelated_call_to_a_silent_giver_until_its_timeout() {
+    let mut network = Network::new(&Config::default());
+    let (reference, store) = (network.obtain_reference(CALLER, HOST), network.obtain_reference(HOST, CALLER));
+    // The call precedes the handler for which the gift waits.
+    network.endpoints[HOST].reference(store).start_call(OutgoingCall::default()).unwrap();
+    network.take_request(CALLER).unwrap();
+    network.start_call(reference, OutgoingCall::default());
+    let certificate = network.issue_certificate(reference);
+    network.endpoints[CALLEE].redeem(certificate);
+    network.take_request(HOST).unwrap();
+    network.isolated = Some(CALLER);
+    network.run_for(7 * SECOND);
+    let outcome = network.events[HOST].iter().find_map(|event| match event {
+        Event::CallEnded { result, .. } => Some(result),
+        _ => None,
+    });
+    assert!(outcome.is_none(), "the unrelated call has ended with {outcome:?}");
+}

@@ -132,3 +132,22 @@ fn run_no_later_call_if_the_caller_ends_with_an_unsent_pipelined_call() {
     pipeline.return_result();
     assert_eq!(pipeline.list_calls(80 * SECOND), [[], []], "the commit has run without the write");
 }
+
+/// K611.
+#[test]
+#[should_panic(expected = "the commit has run without the write")]
+fn run_no_later_call_if_the_caller_ends_with_a_chain_of_pipelines_to_a_third_node() {
+    let mut pipeline = Pipeline::new();
+    detach_pipeline(&mut pipeline.network, pipeline.promise, None, 1);
+    let id = pipeline.network.start_call(pipeline.reference, create_call(vec![COMMIT]));
+    pipeline.network.endpoints[CALLER].call(id).detach();
+    pipeline.network.run_for(SECOND);
+    pipeline.network.isolated = Some(CALLER);
+    pipeline.network.return_new_object(CALLEE, &pipeline.creation);
+    pipeline.network.run_for(SECOND);
+    let requests = &mut pipeline.network.requests[CALLEE];
+    let index = requests.iter().position(|request| request.message.payload.is_empty()).unwrap();
+    pipeline.creation = requests.remove(index).unwrap();
+    pipeline.return_result();
+    assert_eq!(pipeline.list_calls(80 * SECOND), [[], []], "the commit has run without the write");
+}
