@@ -335,7 +335,9 @@ impl ShardMap {
     }
 }
 
-/// Keeps the latest entry of each shard, with the highest `epoch_count`. Any other entry replaces all provisional ones.
+/// Keeps the latest entry of each shard, with the highest `epoch_count` and `redundant_epoch`.
+///
+/// Any other entry replaces all provisional ones.
 impl From<Vec<Entry>> for ShardMap {
     fn from(mut entries: Vec<Entry>) -> Self {
         if entries.iter().any(|entry| entry.generation > 0) {
@@ -353,7 +355,11 @@ impl From<Vec<Entry>> for ShardMap {
         let mut map = Self::default();
         for mut entry in entries {
             let id = entry.uri.node_id();
-            entry.epoch_count = entry.epoch_count.max(map.entries.get(&id).map_or(0, |other| other.epoch_count));
+            if let Some(other) = map.entries.get(&id) {
+                entry.epoch_count = entry.epoch_count.max(other.epoch_count);
+                // A change can start from a copy without the proof, which only a new epoch withdraws.
+                entry.redundant_epoch = entry.redundant_epoch.max(other.redundant_epoch);
+            }
             map.entries.insert(id, entry);
         }
         let mut hasher = blake3::Hasher::new();

@@ -307,3 +307,21 @@ async fn takeover_of_a_shard_whose_directory_is_gone_replaces_it_with_a_new_one(
     fixture.kill_shard(1).await;
     check_texts(&fixture.client, &texts, "record").await;
 }
+
+/// A list can remove a shard from a copy of the map that precedes the shard's proof of redundancy.
+#[tokio::test]
+async fn removal_from_an_outdated_map_keeps_the_proof_of_a_lost_shard() {
+    let (fixture, texts) = (Fixture::start_shards(3).await, list_texts("text"));
+    store_texts(&fixture.client, &texts, "record").await;
+    wait_for_map_files(&fixture).await;
+    let (shards, uris) = (connect_shards(&fixture.cluster).await, load_shard_uris(&fixture.cluster));
+    fixture.kill_shard(0).await;
+    let mut entries = serde_json::to_value(&*fixture.client.shard_map()).unwrap();
+    let entry = entries.as_array_mut().unwrap().iter_mut().find(|entry| entry["uri"] == uris[0].expose()).unwrap();
+    (entry["status"], entry["generation"]) = ("removed".into(), (entry["generation"].as_u64().unwrap() + 1).into());
+    (entry["is_replicated"], entry["redundant_epoch"]) = (false.into(), serde_json::Value::Null);
+    shards[1].exchange_map(serde_json::from_value(entries).unwrap()).await.unwrap().unwrap();
+    store_texts(&fixture.client, &list_texts("new"), "record").await;
+    wait_until(|| fixture.client.shard_map().list_holders().count() == 2).await;
+    check_texts(&fixture.client, &texts, "record").await;
+}
