@@ -4,9 +4,9 @@ mod jobs;
 pub(crate) mod records;
 mod search;
 
-use std::{collections::HashSet, num::NonZeroUsize, path::PathBuf, sync::Arc};
+use std::{collections::HashSet, io, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
-use futures_util::TryFutureExt;
+use futures_util::{TryFutureExt, stream};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tercet::{ByteStream, Bytes, Node, NodeId, ReplicaSet, Uri};
@@ -116,14 +116,38 @@ impl Client {
 
     /// Returns the content of the blob `digest`, from `offset` on. It is verified if `offset` is 0.
     pub async fn download_stream(&self, digest: Digest, offset: u64) -> Result<ByteStream> {
-        self.read_blob(digest, |blob| self.open_blob(blob, offset)).await
+        let data = self.read_blob(digest, |blob| self.open_blob(blob, offset)).await?;
+        Ok(if offset == 0 { digest.verify_stream(data) } else { data })
+    }
+
+    /// Like [`Self::download_stream`] from offset 0, but continues with any copy after a shard has restarted or failed.
+    pub async fn download_resumable_stream(self: Arc<Self>, digest: Digest) -> Result<ByteStream> {
+        let data = self.read_blob(digest, |blob| self.open_blob(blob, 0)).await?;
+        let chunks = stream::try_unfold((self, data, 0), move |(client, mut data, offset)| async move {
+            let mut backoff = Backoff::default();
+            loop {
+                let error = match data.chunk().await {
+                    Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => error,
+                    chunk => {
+                        let end = |chunk: &Bytes| offset + chunk.len() as u64;
+                        return io::Result::Ok(chunk?.map(|chunk| (chunk.clone(), (client, data, end(&chunk)))));
+                    }
+                };
+                let reopen_blob = async {
+                    backoff.wait_after(error.into()).await?;
+                    client.read_blob(digest, |blob| client.open_blob(blob, offset)).await
+                };
+                data = reopen_blob.await.map_err(|error| io::Error::new(io::ErrorKind::ConnectionAborted, error))?;
+            }
+        });
+        Ok(digest.verify_stream(ByteStream::from_stream(chunks)))
     }
 
     /// Returns the verified content of the blob `digest`.
     pub async fn download_bytes(&self, digest: Digest) -> Result<Bytes> {
         let read_content = |blob| async move {
             let mut content = Vec::new();
-            self.open_blob(blob, 0).await?.read_to_end(&mut content).await?;
+            digest.verify_stream(self.open_blob(blob, 0).await?).read_to_end(&mut content).await?;
             self.cache_content(digest, &content);
             Ok(content.into())
         };
@@ -155,10 +179,10 @@ impl Client {
         }
     }
 
+    /// The caller must verify the content if `offset` is 0.
     async fn open_blob(&self, Blob { digest, shard }: Blob, offset: u64) -> Result<ByteStream> {
         let Some(shard_id) = shard else { return Ok(Bytes::new().into()) };
-        let data = open_blob(&get_member(self.shards.members(), shard_id)?, digest, offset).await?;
-        Ok(if offset == 0 { digest.verify_stream(data) } else { data })
+        open_blob(&get_member(self.shards.members(), shard_id)?, digest, offset).await
     }
 
     async fn put_blob(&self, (id, shard): (NodeId, ShardRef), digest: Digest, data: ByteStream) -> Result<Blob> {

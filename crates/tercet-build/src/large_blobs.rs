@@ -6,7 +6,10 @@ use std::{
     fs::File,
     io,
     os::unix::fs::{FileExt, MetadataExt},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -88,8 +91,13 @@ async fn verify_stored_file(blobs: &Blobs, store: &Store, digest: Digest, file: 
 
 /// Hosts the first `digest.size` bytes of `file`, unless they have another digest.
 async fn host_file(blobs: &Blobs, digest: Digest, file: File) -> Result<Option<BlobRef>, BlobError> {
-    let storage = Arc::new(HashingFile { file, hasher: Mutex::new(Some(Hasher::new(digest.function))) });
+    let hasher = Mutex::new(Some(Hasher::new(digest.function)));
+    let storage = Arc::new(HashingFile { file, hasher, has_read_error: AtomicBool::new(false) });
     match blobs.host_storage(storage.clone(), digest.size).await {
+        // The error's own kind would count as damage of `file`.
+        Err(BlobError::Io(error)) if !storage.has_read_error.load(Relaxed) => {
+            Err(BlobError::Io(io::Error::other(format!("cannot store the hash tree of {digest} in TMPDIR: {error}"))))
+        }
         Err(BlobError::Io(error)) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
         blob => {
             Ok(Some(blob?).filter(|_| storage.hasher.lock().take().is_some_and(|hasher| hasher.finish() == digest)))
@@ -102,11 +110,12 @@ struct HashingFile {
     file: File,
     /// `None` once the blob is hosted.
     hasher: Mutex<Option<Hasher>>,
+    has_read_error: AtomicBool,
 }
 
 impl Storage for HashingFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)?;
+        self.file.read_exact_at(buffer, offset).inspect_err(|_| self.has_read_error.store(true, Relaxed))?;
         self.hasher.lock().iter_mut().for_each(|hasher| hasher.update(buffer));
         Ok(())
     }

@@ -288,9 +288,17 @@ impl Replica {
         self.check_map(version).and(result)
     }
 
-    /// Returns once the blob `digest`, which this shard has just stored, has its second copy.
-    pub async fn confirm_blob(self: &Arc<Self>, map_number: u64, digest: Digest) -> Result<()> {
-        self.state.lock().unconfirmed_digests.insert(digest);
+    /// Awaits `write`, which stores the blob `digest` on this shard, and returns once that has its second copy.
+    pub async fn confirm_blob(
+        self: &Arc<Self>,
+        map_number: u64,
+        digest: Digest,
+        write: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let is_new = !self.store.has_blob(digest).await;
+        write.await?;
+        // A repeated upload that fails does not withdraw the confirmation of the first.
+        self.state.lock().unconfirmed_digests.extend(is_new.then_some(digest));
         self.confirm_write(map_number, Key::Blob(digest), None).await
     }
 

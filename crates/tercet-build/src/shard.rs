@@ -214,8 +214,7 @@ impl Shard for DiskShard {
     }
 
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob> {
-        self.store.write_blob(digest, data).await?;
-        confirm_blob(&self.replica, &context, digest).await
+        confirm_blob(&self.replica, &context, digest, self.store.write_blob(digest, data)).await
     }
 
     async fn share(&self, context: Context, digest: Digest) -> Result<BlobRef> {
@@ -223,8 +222,8 @@ impl Shard for DiskShard {
     }
 
     async fn pull(&self, context: Context, digest: Digest, source: BlobRef) -> Result<Blob> {
-        self.large_blobs.pull_blob(context.node(), &self.store, digest, source).await?;
-        confirm_blob(&self.replica, &context, digest).await
+        let write = self.large_blobs.pull_blob(context.node(), &self.store, digest, source);
+        confirm_blob(&self.replica, &context, digest, write).await
     }
 
     async fn check_space(&self, size: u64) -> Result<()> {
@@ -343,13 +342,12 @@ pub(crate) struct JobOutput {
 
 impl Output for JobOutput {
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob> {
-        self.store.write_blob(digest, data).await?;
-        confirm_blob(&self.replica, &context, digest).await
+        confirm_blob(&self.replica, &context, digest, self.store.write_blob(digest, data)).await
     }
 
     async fn pull(&self, context: Context, digest: Digest, source: BlobRef) -> Result<Blob> {
-        self.large_blobs.pull_blob(context.node(), &self.store, digest, source).await?;
-        confirm_blob(&self.replica, &context, digest).await
+        let write = self.large_blobs.pull_blob(context.node(), &self.store, digest, source);
+        confirm_blob(&self.replica, &context, digest, write).await
     }
 
     async fn commit(&self, result: JobResult) {
@@ -372,8 +370,13 @@ impl Output for JobOutput {
     }
 }
 
-async fn confirm_blob(replica: &Arc<Replica>, context: &Context, digest: Digest) -> Result<Blob> {
-    replica.confirm_blob(read_map_number(context), digest).await?;
+async fn confirm_blob(
+    replica: &Arc<Replica>,
+    context: &Context,
+    digest: Digest,
+    write: impl Future<Output = Result<()>>,
+) -> Result<Blob> {
+    replica.confirm_blob(read_map_number(context), digest, write).await?;
     Ok(Blob { digest, shard: Some(context.node().id()) })
 }
 

@@ -29,8 +29,8 @@ use crate::{
 
 /// The prefix of the name of a file that is still being written.
 const UPLOAD_PREFIX: &str = "upload-";
-/// The number of random letters and digits after it.
-const UPLOAD_SUFFIX_LENGTH: usize = 6;
+/// The number of letters and digits after it: random ones, or the hash of a blob that is being imported.
+const UPLOAD_SUFFIX_LENGTHS: [usize; 2] = [6, 64];
 const SHA256_PREFIX: &str = "sha256-";
 const RECORD_EXTENSION: &str = "record";
 /// The file of the shard map.
@@ -177,6 +177,14 @@ impl Store {
         self.inventory.has_damage()
     }
 
+    /// Returns whether the blob `digest` is certainly stored. For a new one, it does not access the disk.
+    pub async fn has_blob(&self, digest: Digest) -> bool {
+        let store = self.clone();
+        let search = async move { store.find_blobs(vec![digest]).await };
+        self.inventory.is_stored(self.inventory.hash_path(&self.locate_file(digest)))
+            && self.abandon_if_stalled(search).await.is_ok_and(|found_digests| !found_digests.is_empty())
+    }
+
     /// Returns those of `digests` that are stored durably.
     pub async fn find_blobs(&self, digests: Vec<Digest>) -> Result<Vec<Digest>> {
         let store = self.clone();
@@ -300,7 +308,7 @@ impl Store {
         S: Future<Output = Result<()>> + Send,
         V: Future<Output = Result<T>> + Send,
     {
-        let name = format!("{UPLOAD_PREFIX}{}", &hex::encode(digest.hash)[..UPLOAD_SUFFIX_LENGTH]);
+        let name = format!("{UPLOAD_PREFIX}{}", hex::encode(digest.hash));
         let (store, path) = (self.clone(), self.directory.path().join(name));
         self.abandon_if_stalled(async move {
             let directory = store.directory.clone();
@@ -575,8 +583,9 @@ fn create_upload(directory: &Arc<Directory>) -> io::Result<StagedFile> {
 }
 
 fn is_upload_name(name: &str) -> bool {
-    let is_random =
-        |suffix: &str| suffix.len() == UPLOAD_SUFFIX_LENGTH && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric());
+    let is_random = |suffix: &str| {
+        UPLOAD_SUFFIX_LENGTHS.contains(&suffix.len()) && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric())
+    };
     name.strip_prefix(UPLOAD_PREFIX).is_some_and(is_random)
 }
 

@@ -81,8 +81,8 @@ async fn download_input(
 }
 
 /// Uploads the blobs of `result` that have no shard yet.
-pub async fn upload_outputs(
-    result: &mut JobResult,
+pub async fn upload_outputs<'a>(
+    result: &'a mut JobResult,
     directory: &JobDirectory,
     output: &OutputRef,
     giver: &GiverRef,
@@ -95,9 +95,18 @@ pub async fn upload_outputs(
         }
     }
     files.retain(|(blob, _)| blob.shard.is_none() && blob.digest.size > 0);
-    let homes = &request_homes(giver, files.iter().map(|(blob, _)| blob.digest).collect()).await;
-    let upload_file = |(blob, path): (_, PathBuf)| upload_output(blob, path, homes, output, giver, blobs);
-    run_transfers(files.into_iter().map(upload_file)).await.map(drop)
+    // A shard receives the pulls of one digest one after another.
+    let mut uploads = HashMap::<_, (PathBuf, Vec<_>)>::new();
+    for (blob, path) in files {
+        uploads.entry(blob.digest).or_insert((path, Vec::new())).1.push(blob);
+    }
+    let homes = &request_homes(giver, uploads.keys().copied().collect()).await;
+    let upload_file = |(digest, (path, copies)): (_, (_, Vec<&'a mut Blob>))| async move {
+        let stored_blob = upload_output(digest, path, homes, output, giver, blobs).await?;
+        copies.into_iter().for_each(|blob| *blob = stored_blob);
+        Ok::<_, BuildError>(())
+    };
+    run_transfers(uploads.into_iter().map(upload_file)).await.map(drop)
 }
 
 /// Returns the home shard of each of `digests`, or none if the scheduler has failed.
@@ -113,24 +122,21 @@ async fn request_homes(giver: &GiverRef, digests: Vec<Digest>) -> HashMap<Digest
 }
 
 async fn upload_output(
-    blob: &mut Blob,
+    digest: Digest,
     path: PathBuf,
     homes: &HashMap<Digest, ShardRef>,
     output: &OutputRef,
     giver: &GiverRef,
     blobs: &Blobs,
-) -> Result<()> {
-    let digest = blob.digest;
+) -> Result<Blob> {
     let source = if is_large(digest) { Some(blobs.host_file(&path).await?) } else { None };
     let upload = Upload { digest, path: &path, source, giver };
-    *blob = if let Some(home) = homes.get(&digest)
+    if let Some(home) = homes.get(&digest)
         && let Ok(stored_blob) = upload.send_file(home, ShardRef::put, ShardRef::pull).await
     {
-        stored_blob
-    } else {
-        upload.send_file(output, OutputRef::put, OutputRef::pull).await?
-    };
-    Ok(())
+        return Ok(stored_blob);
+    }
+    upload.send_file(output, OutputRef::put, OutputRef::pull).await
 }
 
 /// One output on its way to a shard.

@@ -25,7 +25,11 @@ impl byte_stream_server::ByteStream for Gateway {
         if !(0..=digest.size.cast_signed()).contains(&read_offset) {
             return Err(Status::out_of_range(format!("read_offset {read_offset} is outside {digest}")));
         }
-        let data = self.client.download_stream(digest, read_offset.cast_unsigned()).await?;
+        let data = match read_offset.cast_unsigned() {
+            0 => self.client.clone().download_resumable_stream(digest).await?,
+            // Only the end of a range's stream shows that its file has not changed.
+            offset => self.client.download_stream(digest, offset).await?,
+        };
         let mut remaining_bytes = if read_limit == 0 { u64::MAX } else { read_limit.cast_unsigned() };
         // Only the end of `data` verifies it, so the bytes beyond the limit are read too.
         let responses = ReaderStream::with_capacity(data, READ_CHUNK_BYTES)

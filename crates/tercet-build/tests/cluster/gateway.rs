@@ -188,6 +188,34 @@ async fn limited_read_fails_if_its_blob_is_damaged_meanwhile() {
 }
 
 #[tokio::test]
+async fn read_continues_after_its_shard_has_restarted() {
+    check_read_during_restart(0).await
+}
+
+#[tokio::test]
+#[should_panic(expected = "the read has failed")]
+async fn read_from_an_offset_continues_after_its_shard_has_restarted() {
+    check_read_during_restart(1).await
+}
+
+async fn check_read_during_restart(offset: usize) {
+    let mut gateway = GatewayFixture::start().await;
+    let mut data = vec![0; 100 << 20];
+    blake3::Hasher::new().finalize_xof().fill(&mut data);
+    let digest = Digest::hash_bytes(HashFunction::Blake3, &data);
+    gateway.fixture.client.upload_bytes(digest, data.clone().into()).await.unwrap();
+    let request =
+        ReadRequest { resource_name: format!("blobs/blake3/{digest}"), read_offset: offset as i64, read_limit: 0 };
+    let mut responses = ByteStreamClient::new(gateway.channel.clone()).read(request).await.unwrap().into_inner();
+    let mut content = responses.message().await.unwrap().unwrap().data;
+    restart_process(&mut gateway.fixture.cluster.shards[0], rustix::process::Signal::KILL).await;
+    while let Some(response) = responses.message().await.expect("the read has failed") {
+        content.extend_from_slice(&response.data);
+    }
+    assert!(content == data[offset..], "the content differs");
+}
+
+#[tokio::test]
 async fn long_link_target_is_refused_before_its_tree_is_expanded() {
     let gateway = GatewayFixture::start().await;
     let symlinks = vec![api::SymlinkNode { name: "link".into(), target: "a".repeat(5000), node_properties: None }];

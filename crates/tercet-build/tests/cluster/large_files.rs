@@ -1,7 +1,7 @@
 //! Large inputs and outputs are transferred with `tercet-blob`.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     fs,
     os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
@@ -217,4 +217,61 @@ async fn upload_continues_after_its_shard_is_killed() {
     shard.pull(digest, source).await.unwrap().unwrap();
     assert!(node.statistics().counters.bytes_sent - sent_bytes < digest.size * 15 / 16);
     assert_eq!(fixture.client.download_bytes(digest).await.unwrap(), storage.content);
+}
+
+#[tokio::test]
+async fn pull_does_not_displace_another_whose_hash_has_the_same_prefix() {
+    let (fixture, node) = (Fixture::start().await, Node::builder().start().await.unwrap());
+    let shard: ShardRef = node.connect(&load_uris(&list_uri_files(&fixture.cluster.shards)).unwrap()[0]).await.unwrap();
+    let (mut hasher, mut suffixes, (_, prefix)) = (blake3::Hasher::new(), HashMap::new(), create_content(LENGTH));
+    hasher.update(&prefix);
+    let find_collision = |suffix: [u8; 4]| {
+        let hash = hasher.clone().update(&suffix).finalize();
+        Some([suffix, suffixes.insert(hash.as_bytes()[..3].to_vec(), suffix)?])
+    };
+    let pair = (0..).map(u32::to_le_bytes).find_map(find_collision).unwrap();
+    let [content, other_content] = pair.map(|suffix| Bytes::from([&prefix[..], &suffix].concat()));
+    let [digest, other_digest] = [&content, &other_content].map(|data| Digest::hash_bytes(HashFunction::Blake3, data));
+    let blobs = Blobs::new(&node, BlobConfig::default());
+    let storage = Arc::new(BlockingStorage { content, is_blocked: false.into() });
+    let source = blobs.host_storage(storage.clone(), digest.size).await.unwrap();
+    let other_source = blobs.host_bytes(other_content).await.unwrap();
+    storage.is_blocked.store(true, Ordering::Relaxed);
+    let blocked_call = shard.pull(digest, source);
+    wait_until(|| node.statistics().counters.bytes_sent >= digest.size / 8).await;
+    let other_result = shard.pull(other_digest, other_source).await;
+    storage.is_blocked.store(false, Ordering::Relaxed);
+    for result in [blocked_call.await, other_result] {
+        result.unwrap().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn identical_outputs_are_uploaded_once() {
+    let Fixture { client, cluster, .. } = &Fixture::start().await;
+    let script = format!("mkdir output; for name in $(seq 8); do head -c {LENGTH} /dev/zero > output/$name; done");
+    let result = client.execute_job(&create_job(&script, Vec::new(), &["output"])).await.unwrap().result;
+    assert_eq!(result.outputs.iter().filter_map(Entry::blob).filter(|blob| blob.shard.is_some()).count(), 8);
+    let copy_count = count_sent_bytes(&cluster.workers).await / LENGTH as u64;
+    assert!(copy_count < 4, "{copy_count}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the shard cannot share the blob")]
+async fn shard_without_a_temporary_directory_shares_a_blob_above_one_gibibyte() {
+    let remove_temporary_directory = |role: &str| {
+        let mut command = create_command(role);
+        command.envs((role == "shard").then_some(("TMPDIR", "/proc/absent")));
+        command
+    };
+    let fixture = Fixture::start_commands(1, tempfile::tempdir().unwrap(), remove_temporary_directory).await;
+    let (mut hasher, chunk) = (blake3::Hasher::new(), vec![0; 1 << 20]);
+    (0..1100).for_each(|_| _ = hasher.update(&chunk));
+    let digest = Digest { function: HashFunction::Blake3, hash: hasher.finalize().into(), size: hasher.count() };
+    let path = fixture.directory.path().join("shard-0").join(hex::encode(digest.hash));
+    fs::File::create(path).unwrap().set_len(digest.size).unwrap();
+    let shard = crate::shards::connect_shards(&fixture.cluster).await.remove(0);
+    let result = shard.share(digest).await.unwrap();
+    assert!(!matches!(result, Err(BuildError::Missing(_))), "an intact blob is reported as missing");
+    result.expect("the shard cannot share the blob");
 }

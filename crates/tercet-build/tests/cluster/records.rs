@@ -195,6 +195,16 @@ async fn restore_in_place_is_a_miss_although_a_shard_was_down_during_the_replace
 
 #[tokio::test]
 async fn restore_in_place_is_a_miss_although_a_read_only_shard_has_kept_the_replaced_record() {
+    restore_beside_read_only_shard(Some(Duration::from_mins(1))).await
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replaced record has returned")]
+async fn restore_in_place_of_a_new_record_is_a_miss() {
+    restore_beside_read_only_shard(None).await
+}
+
+async fn restore_beside_read_only_shard(age: Option<Duration>) {
     let (fixture, key) = (&Fixture::start_shards(2).await, hash_text("key"));
     let replace_record = async {
         // This leaves the first shard's file as a read-only disk does.
@@ -202,7 +212,7 @@ async fn restore_in_place_is_a_miss_although_a_read_only_shard_has_kept_the_repl
         fixture.client.write_record(key, "new".into()).await.unwrap();
         snapshot.restore_files();
     };
-    restore_in_place(fixture, key, Some(Duration::from_mins(1)), replace_record).await;
+    restore_in_place(fixture, key, age, replace_record).await;
 }
 
 /// Moves this shard's directory away between a lookup and its write.

@@ -447,6 +447,17 @@ async fn corrupt_copy_is_replaced_from_the_other() {
 }
 
 #[tokio::test]
+async fn confirmed_blob_is_found_after_a_second_upload_has_failed() {
+    let fixture = Fixture::start_shards(2).await;
+    let (digest, content, shards) = (hash_text("text"), Bytes::from("text"), connect_shards(&fixture.cluster).await);
+    fixture.client.upload_bytes(digest, content.clone()).await.unwrap();
+    // Its refusal then fails the upload at once.
+    fs::rename(fixture.directory.path().join("shard-1"), fixture.directory.path().join("away")).unwrap();
+    shards[0].put(digest, content.into()).await.unwrap().unwrap_err();
+    assert!(fixture.client.find_blobs(&[digest]).await.unwrap().contains_key(&digest));
+}
+
+#[tokio::test]
 async fn files_that_are_deleted_on_one_running_shard_are_repaired_and_not_denied() {
     let fixture = Fixture::start_shards(3).await;
     let texts = Vec::from_iter(fixture.select_texts("text", |candidates| candidates[2] == 2).take(10));
