@@ -758,13 +758,16 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [oversized-action](bugs/tercet-build/oversized-action.md) | An action that overflowed a disk ran 123 times |
 | [oversized-output](bugs/tercet-build/oversized-output.md) | An output that fitted no shard ran its command 16 times |
 | [oversized-upload](bugs/tercet-build/oversized-upload.md) | Uploads that fitted nowhere made small uploads fail |
+| [overwritten-proof](bugs/tercet-build/overwritten-proof.md) | Removing a lost shard could stop every write |
 | [pause-during-disk-probe](bugs/tercet-build/pause-during-disk-probe.md) | A worker took its own pause for a stalled disk, and a test's faults could precede a redemption |
 | [paused-worker-job](bugs/tercet-build/paused-worker-job.md) | A paused worker abandoned a job for which a client waited |
 | [python-worker-timeout](bugs/tercet-build/python-worker-timeout.md) | The Python example worker reported a timeout with an unknown variant |
 | [readded-shards](bugs/tercet-build/readded-shards.md) | Shards that were listed again denied blobs, and brought back replaced results |
+| [reads-during-takeover](bugs/tercet-build/reads-during-takeover.md) | A shard's takeover failed the gateway's reads |
 | [rejoined-shard](bugs/tercet-build/rejoined-shard.md) | Confirmed outputs were `NOT_FOUND` when a removed shard was listed again |
 | [renamed-directory](bugs/tercet-build/renamed-directory.md) | A shard whose directory was renamed left the map |
 | [reopened-log](bugs/tercet-build/reopened-log.md) | Writing to `/dev/stderr` truncated the log of a command |
+| [repeated-upload](bugs/tercet-build/repeated-upload.md) | A failed second upload hid a confirmed blob |
 | [replica-answers](bugs/tercet-build/replica-answers.md) | Replicas reported confirmed files as missing, and one shard could stop all writes |
 | [restart-ends-node](bugs/tercet-build/restart-ends-node.md) | `restart` ended a healthy scheduler, and hung on a shard without its directory |
 | [restore-in-place](bugs/tercet-build/restore-in-place.md) | A replaced result returned after all shards were restored over their directories |
@@ -780,6 +783,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [second-outage](bugs/tercet-build/second-outage.md) | A long action got no retry at its second outage |
 | [shard-memory](bugs/tercet-build/shard-memory.md) | A shard kept the output lists of finished jobs |
 | [shard-outage](bugs/tercet-build/shard-outage.md) | A build fails while one shard is down |
+| [shared-pull-path](bugs/tercet-build/shared-pull-path.md) | Large outputs waited for one another |
 | [sibling-group](bugs/tercet-build/sibling-group.md) | Another service's limit kept a worker's results out of the cache |
 | [silent-removal](bugs/tercet-build/silent-removal.md) | Replacing shards lost confirmed blobs |
 | [skip-cache-old-result](bugs/tercet-build/skip-cache-old-result.md) | A result that was not cached left the old one after `skip_cache_lookup` |
@@ -793,6 +797,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [stalled-shard-threads](bugs/tercet-build/stalled-shard-threads.md) | A stalled shard with 512 blocked writes answered nothing |
 | [stalled-shard](bugs/tercet-build/stalled-shard.md) | A shard whose disk stalled during uploads stopped answering searches |
 | [stalled-worker-queue](bugs/tercet-build/stalled-worker-queue.md) | Jobs left a worker with a stalled disk at four every 15 s |
+| [temporary-directory-damage](bugs/tercet-build/temporary-directory-damage.md) | A shard blamed a blob for an error of its temporary directory |
 | [text-file-busy](bugs/tercet-build/text-file-busy.md) | A tool failed with "Text file busy", and its empty output was cached |
 | [timeout-after-pause](bugs/tercet-build/timeout-after-pause.md) | A command that ended in time was reported as timed out |
 | [timeout-own-group](bugs/tercet-build/timeout-own-group.md) | A command with its own process group escaped its timeout |
