@@ -492,6 +492,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [handshake-after-partition](bugs/paths-liveness/handshake-after-partition.md) | After a partition, a new handoff waited for the backoff of older handshakes |
 | [idle-time-as-stall](bugs/paths-liveness/idle-time-as-stall.md) | Idle time before a stall extended the leases of silent peers |
 | [killed-initiator](bugs/paths-liveness/killed-initiator.md) | With one protocol blocked, calls to a killed host waited for their timeout |
+| [late-name](bugs/paths-liveness/late-name.md) | A call to a killed host waited for its timeout, if that host's name had resolved late |
 | [late-redial-over-tcp](bugs/paths-liveness/late-redial-over-tcp.md) | A holder without UDP found the successor of a planned stop 0.4 s late |
 | [late-refusal](bugs/paths-liveness/late-refusal.md) | The refusal of a host's old process broke references, or ended the watch of its name |
 | [lease-on-long-round-trip](bugs/paths-liveness/lease-on-long-round-trip.md) | On a long round trip, idle sessions ended in a partition as long as the lease |
@@ -507,6 +508,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [partition](bugs/paths-liveness/partition.md) | Sessions ended in a partition that was shorter than the lease |
 | [pings-on-unanswered-connection](bugs/paths-liveness/pings-on-unanswered-connection.md) | A session without UDP kept an unanswered connection until its lease expired |
 | [restart-unnoticed-over-tcp](bugs/paths-liveness/restart-unnoticed-over-tcp.md) | A holder without UDP noticed a restart after 70 s |
+| [silent-address-delays-failover](bugs/paths-liveness/silent-address-delays-failover.md) | `choose_by_key` waited 10 s for a replica that had stopped |
 | [silent-handshake-connection](bugs/paths-liveness/silent-handshake-connection.md) | A handshake did not replace a connection that dropped all bytes |
 | [slow-fallback](bugs/paths-liveness/slow-fallback.md) | The move to TCP timed out chains of gifts |
 | [small-pool](bugs/paths-liveness/small-pool.md) | Hosts that were cut off blocked a small pool |

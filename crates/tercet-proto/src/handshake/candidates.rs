@@ -86,6 +86,12 @@ struct Candidate {
     is_tcp_closed: bool,
 }
 
+impl Candidate {
+    fn is_closed(&self) -> bool {
+        self.is_udp_closed && self.is_tcp_closed
+    }
+}
+
 impl Candidates {
     pub fn new(context: &mut Context, id: SessionId, addresses: &[Address], fallback_delay: Duration) -> Self {
         context.shared.addresses.handshake_count += 1;
@@ -114,8 +120,10 @@ impl Candidates {
         self.resolved.is_empty() && !(self.expects_dial_back() && self.have_addresses_failed())
     }
 
-    pub fn are_exhausted(&self) -> bool {
-        self.have_addresses_failed() && !self.expects_dial_back()
+    /// With a `required_address`, a closed port there suffices.
+    pub fn are_exhausted(&self, required_address: Option<SocketAddr>) -> bool {
+        let has_failed = |candidate: &Candidate| Some(candidate.address) == required_address && candidate.is_closed();
+        (self.have_addresses_failed() || self.resolved.iter().any(has_failed)) && !self.expects_dial_back()
     }
 
     pub fn has_closed_port(&self) -> bool {
@@ -130,7 +138,7 @@ impl Candidates {
     fn have_addresses_failed(&self) -> bool {
         self.started_count == self.addresses.len()
             && self.unresolved_count == 0
-            && self.resolved.iter().all(|candidate| candidate.is_udp_closed && candidate.is_tcp_closed)
+            && self.resolved.iter().all(Candidate::is_closed)
     }
 
     /// Starts further addresses when their time has come, or when all earlier ones have reported an error.

@@ -346,7 +346,8 @@ impl Initiator {
     }
 
     fn find_failure(&self, context: &Context) -> Option<SessionError> {
-        if !self.responses.is_empty() || !self.candidates.are_exhausted() {
+        let required_address = self.get_outage().and_then(|outage| outage.inherited_address);
+        if !self.responses.is_empty() || !self.candidates.are_exhausted(required_address) {
             let timeout = context.config.handoff_timeout;
             (self.deadline <= context.now)
                 .then(|| SessionError::HandshakeTimeout { timeout, peer: self.describe_host() })

@@ -35,7 +35,7 @@ pub(crate) use self::dial_back::encode_dial_back;
 pub(crate) use self::initiator::{Initiator, Outcome};
 pub(crate) use self::job::JobOutput;
 pub use self::job::{HandshakeJob, HandshakeOutput};
-pub(crate) use self::outage::Outage;
+pub(crate) use self::outage::{LastAddress, Outage};
 pub use self::packet::is_first_message;
 pub(crate) use self::packet::{Credential, parse_answer};
 pub use self::peer_filter::{Introduction, PeerFilter};

@@ -21,6 +21,17 @@ pub(crate) struct Outage {
     pub is_port_closed: bool,
     /// The NAT mapping at which the ended session has last reached the host.
     pub mapping: Option<SocketAddr>,
+    /// Where a successor that has taken the sockets over listens. The handshake fails once that port is closed, although other
+    /// addresses are silent, so that the holder stops expecting one.
+    pub inherited_address: Option<SocketAddr>,
+}
+
+/// Where a session has last reached its peer.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LastAddress {
+    pub address: Option<SocketAddr>,
+    /// The peer's datagram address, unless the peer is known to listen there.
+    pub mapping: Option<SocketAddr>,
 }
 
 impl Outage {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::handle::State;
 use super::poll_queue::Priority;
 use super::{Link, LinkEvent, LinkHandle, Reachability, Sender, create_connection_limit_error};
-use crate::handshake::{self, Agreement, Credential, Initiator, Outcome, Side};
+use crate::handshake::{self, Agreement, Credential, Initiator, LastAddress, Outcome, Side};
 use crate::packet::{DatagramBatch, Header, PathKind, SealedHeader, Segment, Source};
 use crate::wire::{Malformed, Wire};
 use crate::{
@@ -103,9 +103,11 @@ impl LinkHandle<'_> {
         self.get_dialed_address().or_else(|| self.get()?.datagram.address())
     }
 
-    /// Returns the peer's datagram address, unless the peer is known to listen there.
-    pub fn get_mapping(&self) -> Option<SocketAddr> {
-        self.get().filter(|link| link.reachability != Reachability::Direct)?.datagram.address()
+    /// Returns `None` unless the link is established.
+    pub fn get_last_address(&self) -> Option<LastAddress> {
+        let link = self.get()?;
+        let mapping = link.datagram.address().filter(|_| link.reachability != Reachability::Direct);
+        Some(LastAddress { address: self.get_pinged_address(), mapping })
     }
 
     /// Answers [`LinkEvent::NameNeeded`].
@@ -181,13 +183,7 @@ impl LinkHandle<'_> {
                 if !link.is_initiator {
                     transport.responder.forget_session(link.node_id, link.cipher.remote_id);
                 }
-                if link.reachability == Reachability::Mapped {
-                    transport.shared.mapped_addresses.remove_route(
-                        link.node_id,
-                        transport.handshakes.partition_index,
-                        link.key,
-                    );
-                }
+                link.withdraw_address(transport);
             }
             State::Connecting(pending) => pending.0.candidates.release(&mut transport.borrow_handshakes().0, None),
             State::Absent => {}

@@ -119,7 +119,7 @@ enum Reachability {
     /// It advertises a name with that port, which a NAT may have preserved. The name is resolved once this node holds a reference
     /// to the peer's objects, so that the callers of a host cause no DNS queries.
     Named,
-    /// The name has not resolved.
+    /// The name has not resolved. In this state and the next, it is resolved again while the port is closed.
     Unverified,
     /// The address may be a NAT's mapping, and the link has a route in `MappedAddresses`.
     Mapped,

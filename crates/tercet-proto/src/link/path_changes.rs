@@ -28,6 +28,10 @@ impl Link {
         let is_overdue = transport.now - self.last_arrival() > self.liveness.lease_duration() / RENEWAL_COUNT;
         let has_tcp_worked = self.connection.is_address_proven || (self.connection.was_closed && is_overdue);
         let is_udp_closed = self.reachability == Reachability::Direct && self.is_port_closed(transport);
+        // The name of a peer that has just started or moved may have been missing or stale.
+        if self.may_give && self.is_name_relevant() && self.is_port_closed(transport) {
+            transport.emit(LinkEvent::NameNeeded);
+        }
         let is_closed = match is_refused {
             true => is_udp_closed || (has_tcp_worked && self.is_datagram_path_failing()),
             false => is_udp_closed && !self.connection.is_address_proven && (self.is_initiator || is_overdue),
@@ -146,10 +150,23 @@ impl Link {
 
     /// Compares the peer's datagram address with the `addresses` of the name that it advertises.
     pub(super) fn compare_name(&mut self, transport: &Transport, addresses: &[SocketAddr]) {
-        if self.reachability == Reachability::Unverified && !addresses.is_empty() {
+        if self.is_name_relevant() && !addresses.is_empty() {
             let is_listed = addresses.iter().any(|&address| canonicalize(address) == self.datagram.peer_address);
+            self.withdraw_address(transport);
             self.reachability = if is_listed { Reachability::Direct } else { Reachability::Mapped };
             self.share_address(transport);
+        }
+    }
+
+    /// Whether the peer's name can still show that it listens at its datagram address.
+    fn is_name_relevant(&self) -> bool {
+        !self.is_initiator && self.reachability != Reachability::Direct
+    }
+
+    pub(super) fn withdraw_address(&self, transport: &Transport) {
+        if self.reachability == Reachability::Mapped {
+            let partition = transport.handshakes.partition_index;
+            transport.shared.mapped_addresses.remove_route(self.node_id, partition, self.key);
         }
     }
 

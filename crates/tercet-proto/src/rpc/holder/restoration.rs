@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::host_credential::{HostCredential, HostGeneration, RestoreToken};
 use super::{Dial, HolderTimer, Introductions, Origin};
-use crate::handshake::{Credential, Outage};
+use crate::handshake::{Credential, LastAddress, Outage};
 use crate::io::SessionKey;
 use crate::memory::Quota;
 use crate::rpc::tables::{Outbox, Task};
@@ -52,7 +52,7 @@ pub(in crate::rpc) struct Restoration {
     pub(super) has_failed_handshake: bool,
     /// Where the successor is looked for, as [`Self::set_addresses`] has recorded it.
     addresses: Vec<Address>,
-    mapping: Option<SocketAddr>,
+    last_address: LastAddress,
     /// The session of its current handshake. The failure of an earlier one says nothing about the host's present process.
     pub handshake: Option<SessionKey>,
     /// Only its latest timer starts an attempt.
@@ -87,15 +87,16 @@ impl Restoration {
         self.cause == ReferenceError::Session(SessionError::Restarted)
     }
 
-    /// Records where a session has last known the host: its NAT `mapping`, and what it has `advertised`.
-    pub fn set_addresses(&mut self, mapping: Option<SocketAddr>, advertised: &[Address]) {
-        self.mapping = mapping;
-        self.addresses = self.credential.list_addresses(mapping, advertised);
+    /// Records where a session has last known the host: its `last_address`, and what it has `advertised`.
+    pub fn set_addresses(&mut self, last_address: LastAddress, advertised: &[Address]) {
+        self.last_address = last_address;
+        self.addresses = self.credential.list_addresses(last_address.mapping, advertised);
     }
 
     pub fn describe_outage(&self) -> Outage {
-        let Self { started_at, is_port_closed, mapping, .. } = *self;
-        Outage { started_at, is_planned: self.is_planned(), is_port_closed, mapping }
+        let Self { started_at, is_port_closed, last_address: LastAddress { address, mapping }, .. } = *self;
+        let inherited_address = address.filter(|_| self.is_planned() && !self.has_failed_handshake);
+        Outage { started_at, is_planned: self.is_planned(), is_port_closed, mapping, inherited_address }
     }
 
     pub fn prepare_dial(&self, now: Time) -> (Dial, Credential) {
@@ -122,7 +123,7 @@ impl Restorations {
             let (credential, quota, cause) = (credential.clone(), quota.cloned(), cause.clone());
             Restoration {
                 addresses: credential.addresses.clone(),
-                mapping: None,
+                last_address: LastAddress::default(),
                 handshake: None,
                 credential,
                 references,

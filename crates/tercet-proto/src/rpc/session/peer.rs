@@ -86,8 +86,8 @@ pub(in crate::rpc) struct PeerExtras {
     pub(super) token_issuer: Option<Box<TokenIssuer>>,
     /// For the peer's objects: its latest one.
     pub credential: Option<Arc<HostCredential>>,
-    /// The NAT mapping at which the link had reached that peer when it ended.
-    pub(super) last_mapping: Option<Box<std::net::SocketAddr>>,
+    /// Where the link had reached that peer when it ended.
+    pub(super) last_address: Option<Box<crate::handshake::LastAddress>>,
     /// The incarnation whose references were restored in this session. The peer judges its certificates too.
     pub predecessor: Option<Incarnation>,
     /// Present until the peer has answered the tokens of all those references.
@@ -111,7 +111,7 @@ impl Empty for PeerExtras {
         introductions: None,
         token_issuer: None,
         credential: None,
-        last_mapping: None,
+        last_address: None,
         predecessor: None,
         restoration_queue: None,
         host_restart: None,

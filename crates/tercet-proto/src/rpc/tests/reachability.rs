@@ -53,6 +53,23 @@ fn report_the_closed_port_of_a_host_that_sends_from_the_address_of_its_name() {
 }
 
 #[test]
+fn report_the_closed_port_of_a_host_whose_name_was_missing_or_stale_at_first() {
+    for first_ips in [vec![], vec![9]] {
+        let mut network = create_named_host(2);
+        network.routes.named_ips = first_ips.clone();
+        let object = network.endpoints[HOST].create_object(Default::default()).1;
+        let reference = network.pass_to_caller(object);
+        network.run_for(4 * SECOND);
+        (network.routes.named_ips, network.routes.rejected_ips, network.isolated) = (vec![2], vec![2], Some(HOST));
+        let call = network.start_call(reference, OutgoingCall::default());
+        network.run_for(3 * SECOND);
+        let outcome = network.find_outcome(call);
+        let is_closed = matches!(outcome, Some(Err(CallError::OutcomeUnknown(UnknownReason::PortClosed(_)))));
+        assert!(is_closed, "first_ips={first_ips:?}: {outcome:?}");
+    }
+}
+
+#[test]
 fn suspect_a_host_that_sends_but_receives_nothing() {
     let mut network = Network::new(&Config::default());
     let object = network.endpoints[HOST].create_object(Default::default()).1;

@@ -235,3 +235,21 @@ fn notice_a_restart_at_the_first_certificate_after_a_silence() {
     let certificate = cluster.sign_gift(&reference.into());
     cluster.redeem_certificate(&certificate).unwrap();
 }
+
+#[test]
+fn stop_expecting_a_successor_once_the_last_used_port_is_closed() {
+    for (closed_ip, is_expected) in [(2, false), (3, true)] {
+        let (mut cluster, reference) = connect_by_name(&[2, 3]);
+        cluster.suspend_holders(false);
+        cluster.stop_host();
+        (cluster.routes.rejected_ips, cluster.isolated) = (vec![closed_ip], Some(HOST));
+        cluster.start_call(reference, OutgoingCall::default());
+        cluster.run_for(SECOND / 2);
+        let progress = cluster.endpoints[CALLER].reference(reference).poll_successor();
+        assert_eq!(progress.is_pending(), is_expected, "closed_ip={closed_ip}");
+        cluster.restart_host(&Config::default());
+        cluster.routes.rejected_ips.clear();
+        let delay = measure_restoration(&mut cluster, reference);
+        assert!(delay < 50 * MILLISECOND, "closed_ip={closed_ip}: {delay:?}");
+    }
+}

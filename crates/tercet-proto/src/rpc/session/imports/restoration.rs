@@ -108,15 +108,16 @@ fn open_restoration<'a>(
         restoration.introductions = peer.extras.introductions.clone();
     }
     if let Some(info) = peer.info().filter(|_| restoration.is_speculative()) {
-        restoration.set_addresses(link.get_mapping().or(peer.extras.last_mapping.as_deref().copied()), &info.addresses);
+        let last_address = link.get_last_address().or(peer.extras.last_address.as_deref().copied());
+        restoration.set_addresses(last_address.unwrap_or_default(), &info.addresses);
     }
     restoration
 }
 
-/// Keeps the NAT mapping of a persistent host beyond the end of its link.
+/// Keeps the address and NAT mapping of a persistent host beyond the end of its link.
 pub(in crate::rpc::session) fn record_mapping(context: &mut Context) {
     if context.peer.get_credential().is_some() {
-        context.peer.extras.last_mapping = context.link.get_mapping().map(Box::new);
+        context.peer.extras.last_address = context.link.get_last_address().map(Box::new);
     }
 }
 
@@ -178,7 +179,7 @@ pub(super) fn resume_references(context: &mut Context) {
 #[cold]
 pub(super) fn watch_host_name(context: &mut Context) -> Option<()> {
     let (credential, address) = (context.peer.get_credential()?.clone(), context.link.get_pinged_address());
-    let may_move = context.peer.dial.is_none() || context.link.get_mapping().is_some();
+    let may_move = context.peer.dial.is_none() || context.link.get_last_address()?.mapping.is_some();
     let is_unpinged = |own: &Address| match own {
         Address::Name { .. } => true,
         own => may_move && address.is_none_or(|address| *own != address.into()),
