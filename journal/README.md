@@ -280,6 +280,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [late-refusal-of-dynamic-object](bugs/call-state/late-refusal-of-dynamic-object.md) | Calls and gifts ran without a call that was refused late |
 | [nested-stream-hang](bugs/call-state/nested-stream-hang.md) | A nested call's result stream ignored the handler's cancellation |
 | [onward-gift-behind-unopened-credit](bugs/call-state/onward-gift-behind-unopened-credit.md) | An onward gift timed out behind 33 KB of calls, without a fault |
+| [pipeline-in-one-task](bugs/call-state/pipeline-in-one-task.md) | `commit` overtook the pipelined writes that its task had just detached |
 | [pipeline-of-ended-session](bugs/call-state/pipeline-of-ended-session.md) | A host discards the detached pipelined calls of an ended session |
 | [pipeline-to-third-node](bugs/call-state/pipeline-to-third-node.md) | `commit` ran without the detached writes that were pipelined to a third node |
 | [pipeline-with-context](bugs/call-state/pipeline-with-context.md) | Pipelining under `with_context` always failed |

@@ -33,6 +33,10 @@ impl<'a> ReferenceHandle<'a> {
     /// With `returns_reference`, also returns a pipelined reference. The first reference of the result is then another
     /// handle to the same ID.
     pub fn start_call(&mut self, call: OutgoingCall) -> Result<(CallId, Option<ReferenceId>), RejectReason> {
+        // A reference sends all of its calls at once, so this one could overtake those of the promise.
+        if self.partition.tables.recalls.unannounced_promise.take_if(|promise| *promise != self.id).is_some() {
+            while self.partition.run_next_task() {}
+        }
         self.partition.limit_queued_references();
         let charge = self.admit_call(&call).inspect_err(|_| {
             self.partition.tables.calls.counters.calls_not_executed += 1;

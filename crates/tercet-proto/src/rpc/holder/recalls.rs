@@ -15,6 +15,8 @@ pub(in crate::rpc) struct Recalls {
     entries: BTreeMap<ReferenceId, Recall>,
     /// The entries whose calls were sent again, by the host's session and the end offset of their frames.
     unacknowledged: BTreeSet<(SessionKey, u64, ReferenceId)>,
+    /// The promise whose call was detached last. Its callee must learn of that before any later call on another reference.
+    pub unannounced_promise: Option<ReferenceId>,
 }
 
 pub(in crate::rpc) struct Recall {

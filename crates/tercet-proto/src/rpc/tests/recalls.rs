@@ -85,6 +85,23 @@ fn run_no_later_call_if_the_caller_ends_before_it_has_sent_its_pipelined_calls_a
 }
 
 #[test]
+fn run_only_the_calls_before_a_pipelined_one_if_all_are_made_between_two_polls() {
+    let mut network = Network::new(&Config::default());
+    let (reference, result) = (network.obtain_reference(CALLER, CALLEE), network.obtain_reference(CALLEE, HOST));
+    let (_, promise) = detach_pipeline(&mut network, reference, None, 0);
+    for (reference, payload) in [(reference, 5), (promise, 0), (promise, 1), (reference, COMMIT)] {
+        let id = network.start_call(reference, create_call(vec![payload]));
+        network.endpoints[CALLER].call(id).detach();
+    }
+    let creation = network.take_request(CALLEE).unwrap();
+    let mut pipeline = Pipeline { network, reference, promise, result, creation };
+    pipeline.network.isolated = Some(CALLER);
+    pipeline.return_result();
+    assert_eq!(pipeline.list_calls(SECOND), [vec![], vec![5]]);
+    assert_eq!(pipeline.list_calls(200 * SECOND), [[], []]);
+}
+
+#[test]
 fn run_a_later_call_once_the_pipelined_calls_have_arrived_and_before_they_return() {
     let mut pipeline = Pipeline::new();
     pipeline.detach_calls();
@@ -150,4 +167,28 @@ fn run_no_later_call_if_the_caller_ends_with_a_chain_of_pipelines_to_a_third_nod
     pipeline.creation = requests.remove(index).unwrap();
     pipeline.return_result();
     assert_eq!(pipeline.list_calls(80 * SECOND), [[], []], "the commit has run without the write");
+}
+
+/// K612.
+#[test]
+#[should_panic(expected = "the handoffs have failed one at a time")]
+fn wait_for_one_handoff_timeout_behind_several_pipelines_to_an_unreachable_third_node() {
+    let mut pipeline = Pipeline::new();
+    let id = pipeline.network.start_call(pipeline.promise, create_call(vec![0]));
+    pipeline.network.endpoints[CALLER].call(id).detach();
+    for _ in 0..3 {
+        detach_pipeline(&mut pipeline.network, pipeline.reference, None, 1);
+    }
+    let id = pipeline.network.start_call(pipeline.reference, create_call(vec![COMMIT]));
+    pipeline.network.endpoints[CALLER].call(id).detach();
+    pipeline.network.run_for(SECOND);
+    pipeline.network.cut = Some([CALLER, HOST]);
+    let start = pipeline.network.now;
+    while pipeline.creation.message.payload.is_empty() {
+        pipeline.return_result();
+        pipeline.network.run_until(|network| !network.requests[CALLEE].is_empty());
+        pipeline.creation = pipeline.network.take_request(CALLEE).unwrap();
+    }
+    let wait = pipeline.network.now - start;
+    assert!(wait < 2 * Config::default().handoff_timeout, "the handoffs have failed one at a time: wait={wait:?}");
 }

@@ -59,6 +59,9 @@ pub fn record_drop(tables: &mut Tables, id: CallId) {
 
 /// Lets the detached call at `position` pass the awaited calls before it without a `Decide`, for which this node may not live.
 pub(super) fn record_detachment(tables: &mut Tables, reference: ReferenceId, position: Position) {
+    if tables.references[reference].is_promise() {
+        tables.recalls.unannounced_promise = Some(reference);
+    }
     let last_detached = &mut tables.references[reference].calls.last_detached;
     let start = std::mem::replace(last_detached, position.max(*last_detached));
     announce_awaited_calls(tables, reference, start..position);
