@@ -212,6 +212,7 @@ The third bug in one mechanism needs a decision entry before another fix.
 | [fleet](measurements/fleet.md) | A fleet shows extra round trips and full links, which loopback hides. |
 | [fresh-clone](measurements/fresh-clone.md) | The README's two commands, the tutorial and every installation work. Two documented commands failed, and are corrected. |
 | [gigabytes-tail](measurements/gigabytes-tail.md) | Up to four transfers are left to TCP, and they overflow the links' queues, which drop about 3% of all packets. Pacing even a single transfer cuts the slowdown's p99 to a half or less, but still misses the limits and costs 40 to 90% more CPU time. Only `link_mbit_per_s` turns that on (K125). |
+| [independent-tests-of-0-4](measurements/independent-tests-of-0-4.md) | Three models that read the code behind single promises found 29 further bugs of 0.4.0 within 45 minutes. A recorded load of 5.2 million calls found none that was new and traced. New testers of the fixes then found bugs in every area, so each fix needs one. |
 | [job-roofline](measurements/job-roofline.md) | A job needs one and a half round trips and four wake-ups. |
 | [known-causes](measurements/known-causes.md) | Stampedes no longer starve calls or drop a giver's replies, but a byte and a short stream still cost 2.3 to 2.6 times what they do on plain TCP, and a paced link now costs more CPU time and handoff latency than in 0.3.0. |
 | [outages-with-persistence](measurements/outages-with-persistence.md) | On 500 machines, with persistent objects and a blob, no guarantee was violated in 62 million calls and 267,000 gifts. Three limits were missed, probably because each fault came 1.8 s before its declared time. |
