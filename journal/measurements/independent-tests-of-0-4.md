@@ -34,7 +34,7 @@ The recorded load had 52 runs with 57 rules: 5.2 million calls, 2.3 million gift
 
 The fixes of these finds have had no further tester.
 
-With thin LTO, a call takes 57,535 instructions (+1.1%) and a handoff 173,696 (+2.1%) at 03772651.
+At a8fc3323, a call takes 57,695 instructions (+1.4%) and a handoff 173,256 (+1.9%). A cold `.ci/run` takes 21 minutes instead of 16; its longest step, `check_release`, now includes the shard map's model.
 
 ## Leads that nobody has tried
 

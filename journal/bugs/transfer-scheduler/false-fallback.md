@@ -22,6 +22,13 @@ runs of the second mode whose trace was read had entered the [fallback](short-pa
 
 Before, those eight runs had 1.6 to 2.0%, and the others at most 1.1%. The chosen option is one more state, needs nothing for each flow, and also covers a queue that drains slowly.
 
+**Result.** 100 runs each of the unchanged workload, in alternating batches, five at a time on 32 cores. The hypervisor withheld up to a tenth of the time, from both builds.
+
+| Build | Over the limit of 2% | Worst |
+|---|---|---|
+| 8a2dc69c | 8 | 8.9% |
+| a8fc3323 | 0 | 1.08% |
+
 **Cost.** On a link whose congestion is foreign, the fallback starts one interval later, which is 0.2 to 0.6 s. The simulator's tests of such links pass unchanged.
 
 Of 600 simulated stampedes (seeds 1,000 to 1,599), 5 missed a limit before and 4 with either option, three of them behind a queue of 5 ms. Any change to a packet selects other seeds, so one of CI's 60
